@@ -7,12 +7,14 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from shoal.reading import steps
 from shoal.reading.snapshots import SETTLING_S
 from shoal.reading.steps import MOST_IN_THREAD, MOST_UNHELD, StepRunner, Steps
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.search import indexing
 from shoal.windows.settings import Settings
+from tests.simulation.loop import VirtualLoop
 from tests.simulation.test_overload import starved
 from tests.simulation.weather import Storm, in_force
 from tests.simulation.whole.checker import label
@@ -155,3 +157,25 @@ async def test_a_long_read_that_stands_still_keeps_no_other_from_its_core():
     load.is_refreshing = False
     await long
     assert done == [MOST_IN_THREAD + 1, MOST_UNHELD + 1]
+
+
+@pytest.mark.parametrize("is_refreshing", [False, True])
+def test_however_many_read_they_have_only_a_share_of_a_core_during_a_refresh(is_refreshing, monkeypatch):
+    loop, step_s, spent = VirtualLoop(pytest.fail), 0.02, [0.0]
+    monkeypatch.setattr(steps, "thread_time", lambda: spent[0])
+    runner = StepRunner(SimpleNamespace(is_refreshing=is_refreshing), None, cores=1)
+
+    def step():
+        spent[0] += step_s
+        loop.now += step_s
+
+    async def read():
+        for _ in range(10):
+            await Steps(runner).run_in_turn(step)
+
+    reads = [loop.outside.start(read()) for _ in range(25)]
+    loop.run(lambda: all(each.done() for each in reads))
+    assert spent[0] == pytest.approx(250 * step_s)
+    at_first_s = steps.BURST_S + len(reads) * step_s
+    least_s = (spent[0] - at_first_s) / steps.SHARE_IN_REFRESH if is_refreshing else spent[0]
+    assert least_s <= loop.now < 1.3 * least_s

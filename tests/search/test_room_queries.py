@@ -10,6 +10,7 @@ import msgspec
 from shoal.refresh.progress import WATCHER
 from shoal.refresh.queries import Queries
 from shoal.refresh.result import Result
+from shoal.search.room_queries import RelaysHeard
 from tests.search.test_equals_scan import ROOMS, Chat, wait_for_review
 from tests.support.cluster import rig
 from tests.support.crews import posting
@@ -82,3 +83,15 @@ async def test_equal_queries_share_an_answer_only_until_it_has_begun_to_read(mon
     turn.release()
     may_end.set()
     assert await asyncio.gather(second, third, later) == [1, 1, 2] and read == [("a",), ("a",)]
+
+
+def test_the_relays_that_lanes_have_heard_add_up_exactly():
+    rng, relays = random.Random(0), [f"r{number}" for number in range(40)]
+    lanes = [
+        {float(ts): set(rng.sample(relays, rng.choice([1, 20, 39]))) for ts in rng.sample(range(9), 5)} for _ in "abc"
+    ]
+    sent = (msgspec.msgpack.decode(msgspec.msgpack.encode(RelaysHeard.of([e])), type=RelaysHeard) for e in lanes)
+    whole = RelaysHeard.of(each.by_slot() for each in sent)
+    expected = {(ts, relay) for lane in lanes for ts, some in lane.items() for relay in some}
+    assert {(ts, relay) for ts, some in whole.by_slot().items() for relay in some} == expected
+    assert whole.lacks and whole.having
