@@ -330,12 +330,13 @@ class Excerpts:
             return Excerpt([record for shard in shards for record in from_table(shard.table)], [], stamps)
 
         def from_object(blob: bytes) -> Excerpt:
-            contents = unpack(blob, Only(names, None if rooms is None else frozenset(rooms)))
+            contents = unpack(blob, only)
             return Excerpt(contents.messages, [], _stamps_of(names, contents.stamps))
 
         if ready := self._tables.if_ready(source):
             return await asyncio.to_thread(lambda: from_shards(ready.tables()))
-        return await asyncio.to_thread(from_object, await source.fetch(self._objects))
+        only = Only(names, None if rooms is None else frozenset(rooms))
+        return await asyncio.to_thread(from_object, await source.fetch(self._objects, only=only))
 
 
 def _by_founding_names(table: Table) -> Table:

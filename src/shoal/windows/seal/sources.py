@@ -12,7 +12,7 @@ import msgspec
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import in_thread_to_its_end, together
 from shoal.windows.rows import joined, rows_of
-from shoal.windows.seal.contents import records_in, stored
+from shoal.windows.seal.contents import ALL, Only, records_in, stored
 from shoal.windows.seal.seals import MOST_SMALL_RECORDS, Seal
 from shoal.windows.seal.union import Distinct
 from shoal.windows.settings import Settings, Window
@@ -66,22 +66,23 @@ class Source(msgspec.Struct, frozen=True):
         for each in self.objects:
             await objects.locate(*each, self.lane)
 
-    async def fetch(self, objects: Objects, niceness: int | None = None) -> bytes:
+    async def fetch(self, objects: Objects, niceness: int | None = None, only: Only = ALL) -> bytes:
         """As one object. A large one is read a part at a time, so memory follows the distinct records.
 
         Those are merged in the node's own process, so they take turns. Each `niceness` has a queue of its own.
+        It may leave out the messages that are not `only` those, which spares merging them.
         """
         if len(self.objects) == 1 and self.within is None:
             return await objects.fetch(*self.objects[0], self.lane)
         records, most_bytes = Distinct(self.window_s), memory_limit() * MERGED_SHARE
         if self.is_small:
             for sealed in await together(objects.fetch(*each, self.lane) for each in self.objects):
-                self._add(records, sealed)
+                self._add(records, only, sealed)
             return self._stored(records)
         async with _queues.setdefault(objects, {}).setdefault(niceness, asyncio.Semaphore(MERGES_AT_ONCE)):
             try:
                 for each in self.objects:
-                    await in_thread_to_its_end(partial(self._add, records, await objects.fetch(*each, self.lane)))
+                    await in_thread_to_its_end(partial(self._add, records, only, await objects.fetch(*each, self.lane)))
                     if records.least_bytes > most_bytes:
                         most = f"{most_bytes / 2**20:,.0f} MiB"
                         raise MemoryError(f"one lane has over {most} of late records of the same time")
@@ -92,8 +93,8 @@ class Source(msgspec.Struct, frozen=True):
     def _stored(self, records: Distinct) -> bytes:
         return stored(Window(self.lane, self.slot), records.ordered(), is_kept=False)
 
-    def _add(self, records: Distinct, sealed: bytes) -> None:
-        blob = records_in(sealed)
+    def _add(self, records: Distinct, only: Only, sealed: bytes) -> None:
+        blob = records_in(sealed, only)
         if self.within:
             ts = (rows := rows_of(blob))["ts"]
             blob = joined(blob, rows[(ts >= self.within[0]) & (ts < self.within[1])])
