@@ -12,16 +12,19 @@ from shoal.reading.lanes import LEAST_WAIT_S, RELAYS_WAIT, Lanes
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.network import RetryLater
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.settings import Member
+from shoal.windows.settings import Member, Settings
 from tests.simulation.loop import VirtualLoop
 
 WORK_S = 0.05
+COVERAGE = SimpleNamespace(copies_elsewhere=(), open_windows=[], unread_windows=lambda _: [])
+RESULT = SimpleNamespace(start=900, end=1800, read_through=1800, since=0, coverage=COVERAGE)
 
 
-def ask(size, call, names, dead=(), frozen=(), work_s=WORK_S):
+def ask(size, call, names, dead=(), frozen=(), work_s=WORK_S, is_evidence=False):
     """The seats that each seat called, the grid, the seconds that it took, and how often each lane was read."""
     layout = Placement(Roster.founded([Member(f"n{n}", f"http://n{n}") for n in range(size)], size), ())
-    page, called, read = SimpleNamespace(away=(), avoided=frozenset(), best_first=list), defaultdict(set), Counter()
+    page = SimpleNamespace(away=(), avoided=frozenset(), best_first=list, is_upgrading=False, roster=0, epoch=0)
+    called, read = defaultdict(set), Counter()
 
     class Echoing(Excerpts):
         """A node whose answer for a lane is what it was asked."""
@@ -41,14 +44,19 @@ def ask(size, call, names, dead=(), frozen=(), work_s=WORK_S):
             received = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
             return await handlers[other][type(request)](received)
 
-        calendar = SimpleNamespace(page=page, placement=lambda: layout)
+        calendar = SimpleNamespace(page=page, placement=lambda: layout, settings=Settings(lanes=size))
+        calendar.require = lambda *_: asyncio.sleep(0)
         lanes = Lanes(name, calendar, network := SimpleNamespace(call=send, is_down=lambda _: False))
         nodes[name] = Echoing(name, calendar, network, *[None] * 6, lanes)
         return nodes[name].handlers | lanes.handlers
 
     async def timed():
         began = asyncio.get_running_loop().time()
-        return await nodes[layout.names[-1]].ask_crews(call, names, 60), asyncio.get_running_loop().time() - began
+        node, everyone = nodes[layout.names[-1]], [name for some in names.values() for name in some]
+        asked = (
+            node._ask(everyone, RESULT, None, with_messages=True) if is_evidence else node.ask_crews(call, names, 60)
+        )
+        return await asked, asyncio.get_running_loop().time() - began
 
     nodes, errors = {}, []
     handlers = {name: handlers_of(name) for name in layout.names}
@@ -92,3 +100,8 @@ def test_a_frozen_node_costs_only_a_short_wait(frozen, waits):
 
 def test_work_that_is_long_everywhere_is_done_once():
     assert set(ask(400, question(), EVERY_LANE, work_s=30).read.values()) == {1}
+
+
+def test_so_is_a_groups_evidence():
+    names = dict(sorted(Settings(lanes=400).names_by_lane([f"u{n}" for n in range(12)], 0).items()))
+    assert ask(400, None, names, work_s=2, is_evidence=True).read == dict.fromkeys(names, 1)

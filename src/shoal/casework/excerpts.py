@@ -5,7 +5,7 @@ import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
-from itertools import chain, compress
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -49,6 +49,7 @@ from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.25
+FEW_NODES = 4  # that are asked, with that patience. More are given as long as most of them take
 WINDOWS_AT_ONCE = min(max(memory_limit() >> 30, 2), 4)
 
 
@@ -110,13 +111,16 @@ class ReadNames(Call[Excerpt]):
 
 
 class ReadInLanes(msgspec.Struct, array_like=True):
-    """The `call` for each of some lanes, with the `names` that are given for it, or else with its own."""
+    """The `call` for each of some lanes, but for those that have their `own`."""
 
     call: ReadNames
-    names: dict[int, list[str]]
+    own: dict[int, ReadNames]
 
     def narrowed(self, lanes: list[int]) -> "ReadInLanes":
-        return ReadInLanes(self.call, {lane: self.names[lane] for lane in lanes if lane in self.names})
+        return ReadInLanes(self.call, {lane: self.own[lane] for lane in lanes if lane in self.own})
+
+    def for_lane(self, lane: int) -> ReadNames:
+        return self.own.get(lane) or replace(self.call, lane=lane)
 
 
 class Recounted(NamedTuple):
@@ -154,6 +158,10 @@ def _weights(messages: list[bytes]) -> Counter[str]:
     return Counter(dict(zip(columns.names, map(int, np.bincount(columns.user, memory)), strict=True)))
 
 
+def _united(_: ReadInLanes, parts: list[dict[int, Excerpt]]) -> dict[int, Excerpt]:
+    return {lane: excerpt for part in parts for lane, excerpt in part.items()}
+
+
 def names_of(person: str, result: Result) -> set[str]:
     return {founding_name(person), *result.other_names.get(person, ())}
 
@@ -175,8 +183,8 @@ class Excerpts:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._sealer = objects, seals, sealer
         self.handlers: Handlers = {ReadNames: self._read_names}
-        self._lanes, work = lanes, (self._read_in_lane, lambda _, parts: list(chain(*parts)), ReadInLanes.narrowed)
-        self._reading = lanes.serve(LaneWork(ReadInLanes, list[Excerpt], *work))
+        self._lanes, work = lanes, (self._read_in_lane, _united, ReadInLanes.narrowed)
+        self._reading = lanes.serve(LaneWork(ReadInLanes, dict[int, Excerpt], *work))
         self._reader, self._tables, self._segments = reader, tables, segments
         self._room, self.chains = asyncio.Semaphore(WINDOWS_AT_ONCE), AliasChains(name, calendar, network, reader)
         self.heavy_turn = asyncio.Lock()  # for a survey that holds one part of very many messages
@@ -250,10 +258,11 @@ class Excerpts:
             return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
         share = portion._replace(most=portion.most and portion.most // max(len(by_lane), 1))
-        asked = ((lane, scope(lane), unread[lane], some) for lane, some in by_lane.items())
-        return await together(
-            self.ask_crew(ReadNames(*each, with_messages, rooms, reach != "own", share)) for each in asked
-        )
+        wanted, crews = (with_messages, rooms, reach != "own", share), calendar.placement().crews
+        calls = {lane: ReadNames(lane, scope(lane), unread[lane], some, *wanted) for lane, some in by_lane.items()}
+        if len({crews[lane][0] for lane in calls}) <= FEW_NODES or calendar.page.is_upgrading:
+            return await together(map(self.ask_crew, calls.values()))
+        return await self._along_the_grid(ReadInLanes(calls[min(calls)], calls), list(calls), HOLDER_PATIENCE_S)
 
     def _unread(self, result: Result) -> dict[int, list[int]]:
         unread = defaultdict[int, list[int]](list)
@@ -269,17 +278,20 @@ class Excerpts:
 
     async def ask_crews(self, call: ReadNames, names: dict[int, list[str]], patience_s: float) -> list[Excerpt]:
         """Makes the call for each lane, with its `names`. If that takes many nodes, it is passed along the grid."""
-        asked, found = (
-            ReadInLanes(call, {lane: own for lane, own in names.items() if own != call.names}),
-            list[Excerpt](),
-        )
-        if len(left := list(names)) > DIRECT_UP_TO:
-            gathered = await self._lanes.ask(self._reading, asked, left)
-            found, left = gathered.value, gathered.unanswered
-        return found + await together(self.ask_crew(replace(call, lane=e, names=names[e]), patience_s) for e in left)
+        own = {lane: replace(call, lane=lane, names=some) for lane, some in names.items() if some != call.names}
+        if len(names) > DIRECT_UP_TO:
+            return await self._along_the_grid(ReadInLanes(call, own), list(names), patience_s)
+        return await together(self.ask_crew(ReadInLanes(call, own).for_lane(lane), patience_s) for lane in names)
 
-    async def _read_in_lane(self, asked: ReadInLanes, lane: int) -> list[Excerpt]:
-        return [await self._read_names(replace(asked.call, lane=lane, names=asked.names.get(lane, asked.call.names)))]
+    async def _along_the_grid(self, asked: ReadInLanes, lanes: list[int], patience_s: float) -> list[Excerpt]:
+        """In the lanes' order. A fixed patience would have the mates, and at last this node, repeat every slow read."""
+        gathered = await self._lanes.ask(self._reading, asked, lanes)
+        rest = await together(self.ask_crew(asked.for_lane(lane), patience_s) for lane in gathered.unanswered)
+        found = gathered.value | dict(zip(gathered.unanswered, rest, strict=True))
+        return [found[lane] for lane in lanes]
+
+    async def _read_in_lane(self, asked: ReadInLanes, lane: int) -> dict[int, Excerpt]:
+        return {lane: await self._read_names(asked.for_lane(lane))}
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
         scope, names, last = call.scope, set(call.names), self._calendar.settings.slot(call.scope.read_through - 1)
