@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
@@ -13,6 +14,7 @@ from shoal.reading.steps import MOST_IN_THREAD, MOST_UNHELD, StepRunner, Steps
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.search import indexing
+from shoal.search.lane_search import LaneSearch
 from shoal.windows.settings import Settings
 from tests.simulation.loop import VirtualLoop
 from tests.simulation.test_overload import starved
@@ -179,3 +181,53 @@ def test_however_many_read_they_have_only_a_share_of_a_core_during_a_refresh(is_
     at_first_s = steps.BURST_S + len(reads) * step_s
     least_s = (spent[0] - at_first_s) / steps.SHARE_IN_REFRESH if is_refreshing else spent[0]
     assert least_s <= loop.now < 1.3 * least_s
+
+
+@pytest.mark.parametrize("slow_s", [2, 15])
+def test_a_slow_nodes_mate_with_more_late_records_does_not_fail_a_search(slow_s, monkeypatch):
+    """Copies under two names take further rounds, which must go by the late records that each lane first had."""
+    tally, done = LaneSearch.tally, Counter()
+
+    async def tallied(self, most):
+        self.has_tallied = True
+        done["tally"] += 1
+        return await tally(self, most)
+
+    def slowed(usual):
+        async def slow(self, keys):
+            done[usual.__name__] += 1
+            await asyncio.sleep(slow_s * hasattr(self, "has_tallied"))
+            return await usual(self, keys)
+
+        return slow
+
+    monkeypatch.setattr(LaneSearch, "tally", tallied)
+    monkeypatch.setattr(LaneSearch, "names_under", slowed(LaneSearch.names_under))
+    monkeypatch.setattr(LaneSearch, "recount", slowed(LaneSearch.recount))
+
+    async def script(world):
+        async def send(*records):
+            world.promises.sent.update((each["id"], each) for each in records if "id" in each)
+            body = b"\n".join(map(msgspec.json.encode, records))
+            assert (await world.insist("POST", "records", body)).status == 200
+
+        def line(user, ts, text):
+            id = label("msg", len(world.promises.sent))
+            return {"id": id, "ts": ts, "relay": "r0", "room": "zoo", "user": user, "text": text}
+
+        async def trickle():
+            while True:
+                await send(line("ann", ts, "late"))
+                await asyncio.sleep(0.1)
+
+        said = line("ann", ts := round(world.wall()), "a tapir")
+        await send({"user": "bob", "same_as": "ann", "ts": ts - 3, "relay": "r0"}, said | {"user": "bob"}, said)
+        await until_searched(world, ts)
+        await send(line("ann", ts, "late"))
+        late = asyncio.create_task(trickle())
+        answer = await world.call("GET", "search?q=tapir", patience_s=90)
+        late.cancel()
+        assert (answer.status, answer.json().get("total")) == (200, 1), answer.body
+        assert done["recount"] and done["tally"] == SETTINGS.lanes
+
+    perform(script)

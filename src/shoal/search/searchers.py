@@ -38,6 +38,7 @@ MOST_BUSIEST = 2_000  # people and rooms in one answer
 MOST_SOUGHT = 1 << 18  # keys that every lane is sent at once, which take 2 MB
 MOST_KEPT, KEPT_FOR_S = 64, 20.0  # of the lanes that a node has searched, since more questions may follow
 TOO_MANY = "too many messages match for a node's memory; add a term, or ask for a shorter range"
+LATE_CHANGED = "late records came while a node was replaced in the search"
 
 
 class LanesChanged(RetryLater):
@@ -77,11 +78,20 @@ class GiveNames(msgspec.Struct, array_like=True):
 
 
 class GiveRecords(GiveNames):
-    """Each lane gives its records under these keys, what it had counted them as, and its digest of late records."""
+    """Each lane gives its records under these keys, and what it had counted them as.
+
+    `late` has the digest of the late records that each went by. A node that has others gives nothing, so a mate that
+    is asked beside a slow node cannot take its place.
+    """
+
+    late: dict[int, int]
+
+    def narrowed(self, lanes: list[int]) -> "GiveRecords":
+        return GiveRecords(self.plan, self.keys, {lane: self.late[lane] for lane in lanes})
 
 
 _Names = dict[int, tuple[bytes, list[Window]]]
-_Records = dict[int, tuple[bytes, MatchTally, int]]
+_Records = dict[int, tuple[bytes, MatchTally]]
 
 
 class Searchers:
@@ -89,13 +99,16 @@ class Searchers:
         self._scanner, self._index, self._lanes = scanner, index, scanner.lanes
         self._kept, self._held = dict[tuple[int, int], LaneSearch](), dict[int, int]()
         self._names, self._blocks = dict[int, LaneNames](), KeptBlocks()
+        self._used = dict[tuple[int, int], object]()  # a mark of each one's last use
         self._at_work = asyncio.Semaphore(LANES_AT_ONCE)
         self._searching = self._lanes.serve(LaneWork(SearchPlan, LanesSearched, self._search_lane, _merged))
         self._suspecting = self._lanes.serve(
             LaneWork(GiveSuspects, Suspects, self._give_suspects, lambda _, parts: Suspects.merged(parts))
         )
         self._naming = self._lanes.serve(LaneWork(GiveNames, _Names, self._give_names, _united))
-        self._recounting = self._lanes.serve(LaneWork(GiveRecords, _Records, self._give_records, _united))
+        self._recounting = self._lanes.serve(
+            LaneWork(GiveRecords, _Records, self._give_records, _united, GiveRecords.narrowed)
+        )
 
     def forget(self) -> None:
         """For an erasure, since a search holds names and texts."""
@@ -148,10 +161,8 @@ class Searchers:
         self, plan: SearchPlan, found: Gathered[LanesSearched], keys: list[KeysAt], lanes: list[int]
     ) -> list[tuple[bytes, MatchTally]]:
         """Each lane's, with what it had counted them as."""
-        given = await self._of_all(self._recounting, GiveRecords(plan, keys), found, set(lanes))
-        if any(late != found.value.late[lane] for lane, (_, _, late) in given.items()):
-            raise LanesChanged("late records came while a node was replaced in the search")
-        return [(records, tally) for records, tally, _ in given.values()]
+        asked = GiveRecords(plan, keys, {lane: found.value.late[lane] for lane in lanes})
+        return list((await self._of_all(self._recounting, asked, found, set(lanes))).values())
 
     async def _suspects(
         self, plan: SearchPlan, found: Gathered[LanesSearched], lanes: set[int]
@@ -171,6 +182,8 @@ class Searchers:
         given = await self._lanes.ask(work, question, lanes, first=found.by)
         if given.trouble == TOO_MANY:
             raise TooLarge(TOO_MANY)
+        if given.unanswered and given.trouble == LATE_CHANGED:
+            raise LanesChanged(LATE_CHANGED)
         if given.unanswered:
             raise RetryLater(given.trouble or "a node failed during the search")
         return given.value
@@ -194,14 +207,28 @@ class Searchers:
                 blocks = self._blocks if is_current else KeptBlocks()
                 search = LaneSearch(plan, await self._scanner.scan(plan.snapshot, lane), self._index, blocks)
                 await search.begin(self._names.setdefault(lane, LaneNames()))
-                self._kept = dict([*self._kept.items(), (key, search)][-MOST_KEPT:])
-                asyncio.get_running_loop().call_later(KEPT_FOR_S, lambda: self._kept.pop(key, None))
+            self._keep(key, search)
             search.take_room = take_room
             try:
                 yield search
             finally:
+                if key in self._kept:
+                    self._keep(key, search)
                 if not (left := self._held.pop(plan.id, 0) - taken) <= 0:
                     self._held = {plan.id: left} | self._held
+
+    def _keep(self, key: tuple[int, int], search: LaneSearch) -> None:
+        """For a while after its last use. Begun again, it might have more late records, and the search with it."""
+
+        def let_go() -> None:
+            if self._used.get(key) is use:
+                self._kept.pop(key, None)
+                del self._used[key]
+
+        use = self._used[key] = object()
+        self._kept.pop(key, None)
+        self._kept = dict([*self._kept.items(), (key, search)][-MOST_KEPT:])
+        asyncio.get_running_loop().call_later(KEPT_FOR_S, let_go)
 
     async def _search_lane(self, plan: SearchPlan, lane: int) -> LanesSearched:
         try:
@@ -225,7 +252,9 @@ class Searchers:
 
     async def _give_records(self, asked: GiveRecords, lane: int) -> _Records:
         async with self._search_of(asked.plan, lane) as search:
-            return {lane: (*await search.recount(asked.keys), search.late_digest)}
+            if search.late_digest != asked.late[lane]:
+                raise OwnTrouble(LATE_CHANGED)
+            return {lane: await search.recount(asked.keys)}
 
 
 def _merged(plan: SearchPlan, parts: list[LanesSearched]) -> LanesSearched:
