@@ -4,6 +4,8 @@ Counting needs every record under a match's key, even one that does not match: a
 before the word, or in the middle of a longer one.
 """
 
+import sys
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -28,6 +30,8 @@ from shoal.windows.segments.terms import Numbers, Terms, keys_in, keys_of
 SIFTED_FROM = 0.25  # of an object's rows. Fewer are read sooner than all can be sifted
 
 Mask = NDArray[np.bool_]
+
+_decode_heard = msgspec.msgpack.Decoder(Heard).decode
 
 
 class Sought(msgspec.Struct, frozen=True, array_like=True):
@@ -85,6 +89,11 @@ class WantedKeys:
         wanted[places] = self.keys.take(self.keys.searchsorted(likely := keys[places]), mode="clip") == likely
         return wanted
 
+    def has_any_in_order(self, keys: Numbers) -> bool:
+        """Of keys that ascend. It takes time only for those of the smaller side."""
+        few, many = (keys, self.keys) if len(keys) < len(self.keys) else (self.keys, keys)
+        return bool(len(few) and np.count_nonzero(many.take(many.searchsorted(few), mode="clip") == few))
+
 
 class SavedMessages:
     """One object's. Its rows are those that it holds as records, and then those that it holds as columns.
@@ -93,7 +102,7 @@ class SavedMessages:
     """
 
     def __init__(self, stored: bytes) -> None:
-        self.stored = stored
+        self.stored, self._was_asked = stored, False
 
     def __reduce__(self) -> tuple[Callable[[bytes], "SavedMessages"], tuple[bytes]]:
         return SavedMessages, (self.stored,)
@@ -110,6 +119,17 @@ class SavedMessages:
     def keys(self) -> Numbers:
         columns = self._opened.columns
         return np.append(keys_of(self._plain.id, self._plain.room), keys_in(columns) if columns else Hits().keys)
+
+    @cached_property
+    def _keys_in_order(self) -> Numbers:
+        return np.sort(self.keys)
+
+    def under(self, wanted: WantedKeys) -> Mask | None:
+        """The rows that have any of the keys, or None. Sorting its own pays only once it is asked a second time."""
+        was_asked, self._was_asked = self._was_asked, True
+        if was_asked and not wanted.has_any_in_order(self._keys_in_order):
+            return None
+        return rows if (rows := wanted.has(self.keys)).any() else None
 
     @cached_property
     def _names(self) -> Numbers:
@@ -145,16 +165,19 @@ class SavedMessages:
         return found
 
     @cached_property
-    def heard(self) -> list[Heard]:
-        heard = blobs.split(blobs.starting_with(self._opened.blob, HEARD_PREFIX))
-        return [msgspec.msgpack.decode(each, type=Heard) for each in heard]
+    def relays_at(self) -> dict[float, set[str]]:
+        """Those that it has heard, by the start of each slot."""
+        relays = defaultdict[float, set[str]](set)
+        for each in map(_decode_heard, blobs.split(blobs.starting_with(self._opened.blob, HEARD_PREFIX))):
+            relays[each.ts].add(sys.intern(each.relay))
+        return dict(relays)
 
     def presences_in(self, rooms: Sequence[str]) -> bytes:
         every = Presences.of([blobs.starting_with(self._opened.blob, PRESENCE_PREFIX)])
         return b"".join(every.records(np.flatnonzero(np.isin(every.room, stable_hashes(rooms)))))
 
-    def hits(self, rows: Mask) -> Hits:
-        return Hits(self.keys[rows], self._names[rows]) if rows.any() else Hits()
+    def hits(self, rows: Mask | None) -> Hits:
+        return Hits(self.keys[rows], self._names[rows]) if rows is not None and rows.any() else Hits()
 
     def records(self, rows: Mask) -> bytes:
         """With the object's stamps, if any of those records may need them."""
