@@ -14,7 +14,7 @@ from shoal.refresh.work.scope import Scope, look_back_retained
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement
 from shoal.windows.seal.open_windows import OpenSlots
-from shoal.windows.settings import Window
+from shoal.windows.settings import Settings, Window
 
 JobKind = Literal["refresh", "reissue", "query", "long", "early"]
 """An early pass is one node's work on what there is so far of a range, which it keeps. It has no result."""
@@ -91,11 +91,16 @@ class Plan(msgspec.Struct, frozen=True):
     """Earlier attempts, whose end a node may not have heard of."""
     only_lanes: tuple[int, ...] = ()
     """Those that an early pass reads."""
+    is_upgrading: bool | None = None
+    """As the lead saw it. It decides which rounds the seats have, and their own pages may differ in it."""
 
     @classmethod
     def alone(cls, attempt: str, job: Job, host: str, lanes: Sequence[int], of_lanes: int, cores: int) -> "Plan":
         """For one node's pass over some lanes, as if there were no others."""
         return cls(attempt, job, [host], [0] * of_lanes, 0, Star.of(1), cores, only_lanes=tuple(lanes))
+
+    def settings_for_seats(self, own: Settings) -> Settings:
+        return own if self.is_upgrading in (None, own.is_upgrading) else replace(own, is_upgrading=self.is_upgrading)
 
     def displaces(self, other: "Plan") -> bool:
         """Whether a seat in the other must end once its node has a seat in this."""

@@ -77,7 +77,8 @@ class Planner:
             hosts, width = _homes_or_mates(layout, set(present)), layout.grid.width
             lanes = [layout.seats[home] for home in layout.roster.homes]
         root = next((seat for seat, host in enumerate(hosts) if host == self._name), 0)
-        plan = Plan(attempt, job, hosts, lanes, root, Star.of(len(hosts), width))
+        is_upgrading = self._calendar.settings.is_upgrading
+        plan = Plan(attempt, job, hosts, lanes, root, Star.of(len(hosts), width), is_upgrading=is_upgrading)
         if job.kind == "long":
             return plan
         records_a_seat = self._records_a_lane(slots) * len(lanes) / len(hosts)

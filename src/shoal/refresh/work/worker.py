@@ -197,8 +197,8 @@ class Worker:
         for_children = await pickled_once(readings)
 
         async def run(member: int, resident: Resident | None) -> Result | None:
-            erased = calendar.erased.after(job.scope.start)
-            work = partial(sit, plan, member, calendar.settings, erased, for_children, reading_s, bool(resident))
+            erased, settings = calendar.erased.after(job.scope.start), plan.settings_for_seats(calendar.settings)
+            work = partial(sit, plan, member, settings, erased, for_children, reading_s, bool(resident))
             return await self._in_child(work, seat, member, resident)
 
         async def confirm() -> None:
@@ -232,7 +232,7 @@ class Worker:
 
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(question.start)
-            work = partial(sit_in_query, plan, member, calendar.settings, erased)
+            work = partial(sit_in_query, plan, member, plan.settings_for_seats(calendar.settings), erased)
             if is_long:
                 room = min(LEAST_LONG_BYTES + self._budget.room_for(Rank.LONG_PASS), memory_limit() // 2)
                 room = max(room // plan.hosts.count(self._name), LEAST_LONG_BYTES)
