@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -37,12 +36,6 @@ def with_time_to_check(name, ledger):
     return pytest.param(name, ledger, marks=[pytest.mark.timeout(2 * limit_s, func_only=True)] if limit_s else [])
 
 
-def only_its_reissues_stopped(report):
-    broken = set(re.findall(r"(?m)^ +(\w+): \d+$", report))
-    is_unsettled = "did not settle: ['gave up waiting for a complete result" in report and "Traceback" not in report
-    return is_unsettled and broken <= {"everything_is_read_back", "every_message_is_in_a_newest_version"}
-
-
 @pytest.mark.parametrize(("name", "ledger"), [with_time_to_check(*each) for each in TRIALS])
 def test_the_promises_hold(name, ledger, tmp_path):
     if ledger == "etcd":
@@ -56,8 +49,6 @@ def test_the_promises_hold(name, ledger, tmp_path):
 
     if name in MAY_RUN_OUT_OF_TIME and outcome.only_ran_out_of_time:
         pytest.xfail(f"a cluster on one slow or shared core does not catch up in time:\n{outcome.report}")
-    if name == "small-rolling-upgrade" and only_its_reissues_stopped(outcome.report):
-        pytest.xfail(f"reissues can stop when an upgrade is finished:\n{outcome.report}")
     assert outcome.passed, f"{outcome.report}\nThe history and the logs are in {tmp_path}."
     for exercised in ("acknowledged", "late", "straddling", "with_groups", "verified", "queries_answered"):
         assert outcome.figures[exercised] > 0, outcome.report
