@@ -19,6 +19,15 @@ from shoal.windows.settings import Settings
 from tests.support.traffic import count_people
 
 SCENARIO = Scenario(users=2000, relays=6, outages="heavy")
+NOW = START + 4410  # there have been outages and splits, and the next 90 s have none
+
+
+@pytest.fixture
+def now(monkeypatch):
+    """The generator's traffic follows from the time, so each test's wall clock starts at the same one."""
+    began = time.monotonic()
+    monkeypatch.setattr(time, "time", lambda: NOW + time.monotonic() - began)
+    return NOW
 
 
 class Sink:
@@ -60,8 +69,8 @@ async def test_a_replay_sends_everything_and_closes_each_window_in_turn():
     assert 0 < feed.report.late < feed.report.sent / 5
 
 
-async def test_a_live_feed_backfills_never_runs_ahead_and_stops_on_a_whole_second():
-    network, sink, now = Network(SCENARIO), Sink(), int(time.time())
+async def test_a_live_feed_backfills_never_runs_ahead_and_stops_on_a_whole_second(now):
+    network, sink = Network(SCENARIO), Sink()
     feed = Feed(network, range(6), sink.save, now - 200)
     running = asyncio.create_task(feed.live())
     await until(lambda: feed.report.end > now + 2)
@@ -73,10 +82,10 @@ async def test_a_live_feed_backfills_never_runs_ahead_and_stops_on_a_whole_secon
     assert sum(second.sent for second in feed.report.seconds.values()) == len(sink.records)
 
 
-async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_nothing(monkeypatch):
+async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_nothing(monkeypatch, now):
     monkeypatch.setattr(couriers, "BATCH_BYTES", 5000)
     monkeypatch.setattr(couriers, "QUEUED_BYTES", 0)
-    network, sink, now = Network(SCENARIO), Sink(), int(time.time())
+    network, sink = Network(SCENARIO), Sink()
     sink.open.clear()
     feed = Feed(network, range(6), sink.save, now - 1800, now)
     running = asyncio.create_task(feed.live())
@@ -95,8 +104,8 @@ async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_not
     assert len(count_people(sink.records)) == truth(network, now - 1800, now).unique_messages
 
 
-async def test_live_lines_pass_a_stalled_backlog_and_no_watermark_covers_a_line_that_is_yet_to_be_saved():
-    scenario, now = Scenario(users=2000, relays=6, own_times=True), int(time.time())
+async def test_live_lines_pass_a_stalled_backlog_and_no_watermark_covers_a_line_that_is_yet_to_be_saved(now):
+    scenario = Scenario(users=2000, relays=6, own_times=True)
     live, backlog, said = Sink(), Sink(), []
     backlog.open.clear()
     feed = Feed(Network(scenario), range(6), live.save, now - 200, None, backlog.save)
@@ -123,11 +132,11 @@ async def test_live_lines_pass_a_stalled_backlog_and_no_watermark_covers_a_line_
             assert {key(it) for it in own if each.since <= it["ts"] < each.before} <= saved
 
 
-async def test_a_refusal_ends_the_feed():
+async def test_a_refusal_ends_the_feed(now):
     async def refuse(body, relay):
         raise PermissionError
 
-    feed = Feed(Network(SCENARIO), range(1), refuse, int(time.time()) - 60)
+    feed = Feed(Network(SCENARIO), range(1), refuse, now - 60)
     with pytest.raises(ExceptionGroup) as raised:
         await feed.live()
     assert raised.group_contains(PermissionError) and not feed.report.complete
