@@ -62,6 +62,15 @@ async def test_a_swap_also_needs_every_given_revision(ledger):
     assert await ledger.swap("k", 0, b"won", None, {"other": other, "absent": 0})
 
 
+async def test_a_swap_removes_keys_only_if_it_wins(ledger):
+    first = await ledger.swap("k", 0, b"one", {"other": b"one", "others": b"stays"})
+    second = await ledger.swap("k", first, b"two")
+    assert await ledger.swap("k", first, None, {"other": None}) is None
+    assert list(await ledger.scan("", "z")) == ["k", "other", "others"]
+    assert await ledger.swap("k", second, None, {"other": None, "absent": None, "new": b""}) > second
+    assert list(await ledger.scan("", "z")) == ["new", "others"]
+
+
 @pytest.mark.parametrize("value", [b"", bytes(range(256)), b"x" * (MOST_BYTES - 1)], ids=["empty", "binary", "largest"])
 async def test_values_come_back_exactly(ledger, value):
     before = await ledger.swap("k", 0, b"before")

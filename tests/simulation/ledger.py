@@ -35,7 +35,7 @@ class Database:
     def _change(self, values):
         for key, value in values.items():
             if value is None:
-                del self.entries[key]
+                self.entries.pop(key, None)
             else:
                 self.entries[key] = Entry(value, self.revision)
         for key, value in values.items():

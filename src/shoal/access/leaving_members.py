@@ -14,6 +14,7 @@ from shoal.access.leavers import Use
 from shoal.access.table import AccessTable, change_table, read_table
 from shoal.ledger.etcd.restart import quorum
 from shoal.ledger.interface import Ledger
+from shoal.ledger.rewriting import remove_entry
 from shoal.runtime.duties import streak_of
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING
@@ -39,7 +40,7 @@ class LeavingMembers:
             each for each, at in self._urls.items() if (URL(at).host == URL(url).host if url else keep_etcd)
         ):
             key, serial = f"{PREFIX}{member}/{node}", (await read_table(self._ledger))[0].members.get(member)
-            await self._ledger.delete(key, key + "\1")
+            await remove_entry(self._ledger, key)
             if url and serial and not keep_etcd:
                 await self._ledger.swap(
                     key, 0, msgspec.json.encode(Use(node, url, roster.arrivals.count(node), serial))
@@ -70,7 +71,7 @@ class LeavingMembers:
             if use.is_over(self._calendar.roster, urls):
                 if URL(use.url).host not in {URL(each).host for each in urls.values()}:
                     await change_table(self._ledger, partial(self._without, use, await self._ledger.members()))
-                await self._ledger.delete(key, key + "\1")
+                await self._ledger.swap(key, entry.revision, None)
 
     def _without(self, use: Use, is_up: dict[str, bool], table: AccessTable) -> AccessTable:
         others = [name for name, serial in table.members.items() if serial != use.serial]

@@ -17,6 +17,7 @@ from shoal.ledger.cipher import LedgerKey
 from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, encrypted, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
+from shoal.ledger.rewriting import remove_entry
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, first_answer, first_done, keep_trying, or_none
@@ -85,7 +86,7 @@ class Keyring:
         """Deletes those entries, and counts them. A peer may have just come back with their key."""
         await self._follow()
         for key in (keys := await self.unreadable()):
-            await self._ledger.delete(key, key + "\0")
+            await remove_entry(self._ledger, key)
         return len(keys)
 
     async def refresh(self) -> None:

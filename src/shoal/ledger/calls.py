@@ -9,10 +9,10 @@ ENTRIES_FOR_A_CALL = 16  # a scan reads about this many in the time of one furth
 MOST_BYTES = 1_500_000
 
 
-def writes_of(key: str, value: bytes, also: Mapping[str, bytes] | None) -> dict[str, bytes]:
+def writes_of(key: str, value: bytes | None, also: Mapping[str, bytes | None] | None) -> dict[str, bytes | None]:
     """Everything that one swap writes, checked against what etcd takes in a transaction by default."""
     writes = {**(also or {}), key: value}
-    size = sum(len(name.encode()) + len(content) for name, content in writes.items())
+    size = sum(len(name.encode()) + len(content or b"") for name, content in writes.items())
     if "" in writes:
         raise ValueError("a ledger key cannot be empty")
     if len(writes) > MOST_KEYS or size > MOST_BYTES:

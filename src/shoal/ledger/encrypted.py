@@ -91,19 +91,20 @@ class EncryptedLedger:
         self,
         key: str,
         expected: int,
-        value: bytes,
-        also: Mapping[str, bytes] | None = None,
+        value: bytes | None,
+        also: Mapping[str, bytes | None] | None = None,
         given: Mapping[str, int] | None = None,
     ) -> int | None:
         """A private write lands only while its generation is in use, however long it has been on its way."""
         writes, wanted = {**(also or {}), key: value}, {**(given or {}), key: expected}
-        if not any(map(is_private, (*writes, *wanted))):
+        puts = {name: each for name, each in writes.items() if each is not None}
+        if not any(map(is_private, (*puts, *wanted))):
             return await self._ledger.swap(key, expected, value, also, given)
         cipher, revision = await self._keys.for_writing()
         tried, revisions = None, wanted | {KEY_IN_USE: revision}
         while revisions != tried:
             assert self._keys.in_use
-            stored = encrypted(writes, cipher, self._keys.in_use)
+            stored = {**writes, **encrypted(puts, cipher, self._keys.in_use)}
             if written := await self._ledger.swap(key, revisions[key], stored[key], stored, revisions):
                 return written
             await self._keys.refresh()

@@ -27,18 +27,21 @@ class Ledger(Protocol):
         self,
         key: str,
         expected: int,
-        value: bytes,
-        also: Mapping[str, bytes] | None = None,
+        value: bytes | None,
+        also: Mapping[str, bytes | None] | None = None,
         given: Mapping[str, int] | None = None,
     ) -> int | None:
         """Writes `key`, and `also` with it, if its revision is `expected` (0 when absent).
 
-        The keys in `given` must have their revisions too.
+        The keys in `given` must have their revisions too. A value of None removes its key.
         Returns the new revision, or None when the race was certainly lost and nothing was written.
         """
 
     async def delete(self, start: str, stop: str) -> None:
-        """Removes every entry with `start <= key < stop`."""
+        """Removes every entry with `start <= key < stop`.
+
+        It may land long after its caller has given up, so a key that can be used again is removed with a swap.
+        """
 
     async def watch(self, key: str, seen: int) -> Entry:
         """Waits until the key's revision is above `seen`. It may skip values in between."""

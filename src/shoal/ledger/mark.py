@@ -73,8 +73,8 @@ class MarkedLedger:
         self,
         key: str,
         expected: int,
-        value: bytes,
-        also: Mapping[str, bytes] | None = None,
+        value: bytes | None,
+        also: Mapping[str, bytes | None] | None = None,
         given: Mapping[str, int] | None = None,
     ) -> int | None:
         marked = {**(also or {}), self._write_key: b""}

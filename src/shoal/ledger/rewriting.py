@@ -1,4 +1,4 @@
-"""Changes every entry under a prefix, while others may be writing to them."""
+"""Changes or removes entries, while others may be writing to them."""
 
 import asyncio
 from collections.abc import Callable, Mapping
@@ -17,3 +17,9 @@ async def rewrite_entries(
             has_changed = True
             entry = None if await ledger.swap(key, entry.revision, value, also) else await ledger.get(key)
     return has_changed
+
+
+async def remove_entry(ledger: Ledger, key: str) -> None:
+    """Unlike a plain delete, this does nothing if it lands after the key has been written again."""
+    while (entry := await ledger.get(key)) and not await ledger.swap(key, entry.revision, None):
+        pass

@@ -120,8 +120,8 @@ class EventLog:
             return {}
         return {SUBSCRIPTIONS + id: msgspec.json.encode(Subscription(await self.collect()))}
 
-    async def unsubscribe(self, id: str) -> None:
-        await self._ledger.delete(SUBSCRIPTIONS + id, f"{SUBSCRIPTIONS}{id} ")
+    def unsubscribing(self, id: str) -> dict[str, None]:
+        return {SUBSCRIPTIONS + id: None}
 
     async def subscription(self, id: str) -> tuple[Subscription, int] | None:
         entry = await self._ledger.get(SUBSCRIPTIONS + id)

@@ -16,6 +16,7 @@ from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
+from shoal.runtime.errors import LedgerFull
 
 PREFIX, STAMP = WEBHOOKS, "webhooks"
 MOST_WEBHOOKS = 20
@@ -112,19 +113,21 @@ class Webhooks:
         """It hears only of what happens from now on. Raises ValueError if it cannot be added."""
         id = _id_for(asked, {each.id: each.url for each in await self.listed()})
         while True:
+            given = {STAMP: await self._stamp()}
             old, revision = await self.progress(id) or (await self._fresh(id, asked.url, by), 0)
             if (noted := await noting_call(self._ledger, STAMP, call)) is None:
                 if not revision or old.webhook.url != asked.url:
                     raise ValueError("the webhook was added, but somebody has removed it or changed its URL since")
                 return old.webhook
             webhook = old.webhook.changed_by(asked)
-            also = noted | {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
+            subscription = await self._log.subscribing(id) if webhook.reads_log else self._log.unsubscribing(id)
+            also = {**noted, STAMP: b"1", **subscription}
             long = (old.long or await self._end_of(self._archive.long)) if "campaign.new" in webhook.events else UNSET
             new = replace(old, webhook=webhook, long=long)
-            if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(new), also):
+            if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(new), also, given):
                 break
         if not webhook.reads_log:
-            await self._unsubscribe(id)
+            await self._log.trim()
         return webhook
 
     async def _fresh(self, id: str, url: str, by: str) -> Progress:
@@ -138,19 +141,20 @@ class Webhooks:
         return FeedPlace(head.done, known, head.version)
 
     async def remove(self, id: str, call: str | None = None) -> None:
-        """Its subscription goes first, since one without a webhook could not be seen, and would keep the log."""
-        if (noted := await noting_call(self._ledger, STAMP, call)) is None:
-            return
-        await self._unsubscribe(id)
-        await self._ledger.delete(PREFIX + id, f"{PREFIX}{id} ")
-        while (stamp := await self._ledger.get(STAMP)) and not await self._ledger.swap(
-            STAMP, stamp.revision, b"1", noted
-        ):
-            pass
-
-    async def _unsubscribe(self, id: str) -> None:
-        await self._log.unsubscribe(id)
+        """Every change compares and writes the stamp, so one that lands after a later one does nothing."""
+        gone = self._log.unsubscribing(id) | {PREFIX + id: None}
+        try:
+            while True:
+                stamp, noted = await self._stamp(), await noting_call(self._ledger, STAMP, call)
+                if noted is None or await self._ledger.swap(STAMP, stamp, b"1", {**noted, **gone}):
+                    break
+        except LedgerFull:  # it takes only plain deletes, and this webhook's events may be what fills it
+            for key in gone:
+                await self._ledger.delete(key, key + "\0")
         await self._log.trim()
+
+    async def _stamp(self) -> int:
+        return entry.revision if (entry := await self._ledger.get(STAMP)) else 0
 
     async def progress(self, id: str) -> tuple[Progress, int] | None:
         entry = await self._ledger.get(PREFIX + id)

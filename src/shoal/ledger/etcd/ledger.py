@@ -98,8 +98,8 @@ class EtcdLedger:
         self,
         key: str,
         expected: int,
-        value: bytes,
-        also: Mapping[str, bytes] | None = None,
+        value: bytes | None,
+        also: Mapping[str, bytes | None] | None = None,
         given: Mapping[str, int] | None = None,
     ) -> int | None:
         revisions = {**(given or {}), key: expected}.items()
@@ -108,7 +108,9 @@ class EtcdLedger:
         answer = await self._swaps.ask({"compare": compare, "success": puts})
         return answer.header.revision if answer.succeeded else None
 
-    def _put(self, key: bytes, value: bytes) -> Json:
+    def _put(self, key: bytes, value: bytes | None) -> Json:
+        if value is None:
+            return {"request_delete_range": {"key": key}}
         may_check = is_json(value) or not self._is_upgrading()
         return {"request_put": {"key": key, "value": with_checksum(key, value) if may_check else value}}
 

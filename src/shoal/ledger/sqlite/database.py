@@ -73,6 +73,7 @@ class Database:
                 return False
         rows = [(key, value, revision) for key, value in call.writes.items()]
         self._db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+        self._db.executemany("DELETE FROM entries WHERE key = ?", zip(call.removes, strict=True))
         return True
 
     def _delete(self, call: Delete) -> bool:

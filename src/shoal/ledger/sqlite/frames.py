@@ -24,6 +24,7 @@ class Swap(LedgerCall, frozen=True):
     expected: int
     writes: dict[str, bytes]
     given: dict[str, int] = {}
+    removes: list[str] = []
 
 
 class Delete(LedgerCall, frozen=True):
@@ -47,12 +48,13 @@ Request = tuple[int, AnyCall]
 
 
 class Reply(msgspec.Struct, array_like=True):
-    """`revision` is the whole ledger's."""
+    """`revision` is the whole ledger's. A server that an earlier release started never `heeds_removes`."""
 
     number: int
     revision: int = 0
     answer: bytes = b""
     error: str | None = None
+    heeds_removes: bool = False
 
 
 def socket_path(database: Path) -> Path:

@@ -48,11 +48,14 @@ class SqliteLedger:
         self,
         key: str,
         expected: int,
-        value: bytes,
-        also: Mapping[str, bytes] | None = None,
+        value: bytes | None,
+        also: Mapping[str, bytes | None] | None = None,
         given: Mapping[str, int] | None = None,
     ) -> int | None:
-        return REVISION.decode(await self._call(Swap(key, expected, writes_of(key, value, also), dict(given or {}))))
+        writes = writes_of(key, value, also)
+        puts = {name: each for name, each in writes.items() if each is not None}
+        call = Swap(key, expected, puts, dict(given or {}), sorted(writes.keys() - puts.keys()))
+        return REVISION.decode(await self._call(call))
 
     async def delete(self, start: str, stop: str) -> None:
         await self._call(Delete(start, stop))
@@ -98,6 +101,9 @@ class SqliteLedger:
         if reply.error:
             raise LedgerUnavailable(f"{self._path}: {reply.error}")
         self._guard.check(floor, reply.revision)
+        if isinstance(call, Swap) and not reply.heeds_removes and REVISION.decode(reply.answer):
+            for key in call.removes:
+                await self._ask(line, Delete(key, key + "\0"))
         return reply.answer
 
     async def _end_if_old(self, line: "Line") -> bool:

@@ -104,7 +104,7 @@ class Server:
         outcomes = book.write(list(self._writes.values()))
         revision = book.revision()
         for ((writer, number), call), outcome in zip(self._writes.items(), outcomes, strict=True):
-            frames.send(writer, Reply(number, revision, msgspec.msgpack.encode(outcome)))
+            frames.send(writer, Reply(number, revision, msgspec.msgpack.encode(outcome), heeds_removes=True))
             if outcome and isinstance(call, Swap):
                 for key in call.writes:
                     self._reads.update(self._held.pop(key, {}))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
-from shoal.ledger.rewriting import rewrite_entries
+from shoal.ledger.rewriting import remove_entry, rewrite_entries
 from shoal.refresh.archive.continuity import NameNote, notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.restored import RestoredIds
@@ -108,7 +108,8 @@ class RuledGroups:
         await rewrite_entries(self._ledger, RULED, rewritten, {STAMP: b"1"})
 
     async def forget(self, group: str) -> None:
-        await self._ledger.delete(RULED + group, f"{RULED}{group}0")
+        for key in await self._ledger.scan(RULED + group, f"{RULED}{group}0"):
+            await remove_entry(self._ledger, key)
         await self._stamp()
 
     async def drop(self, keys: Sequence[str]) -> None:

@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
+from shoal.ledger.rewriting import remove_entry
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import as_runs
@@ -37,7 +38,7 @@ class Life(msgspec.Struct, frozen=True):
 
 async def forget_lives(ledger: Ledger, name: str) -> None:
     """For a node that has left, so that a newcomer of its name is not taken to have lost a disk."""
-    await ledger.delete(LIVES + name, LIVES + name + "\0")
+    await remove_entry(ledger, LIVES + name)
 
 
 async def may_run_elsewhere(name: str, ledger: Ledger, disk: Disk, has_moved: bool) -> bool:
