@@ -71,6 +71,12 @@ def test_a_body_that_cannot_be_read_whole_is_never_acknowledged(node, body, enco
     assert post(node, body, Content_Encoding=encoding)[0] == status
 
 
+@pytest.mark.parametrize("piece", [b"\x1f\x8b\x08 damaged", ZIPPED[:200].replace(b"\n", b"")], ids=["mark", "real"])
+def test_a_first_line_that_begins_like_gzip_is_only_one_bad_line(node, piece):
+    status, receipt = post(node, piece + b"\n" + RECORDS)
+    assert (status, receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (200, 2000, [1])
+
+
 def test_a_refusal_reaches_a_client_that_is_still_sending(node):
     assert post(node, bytes(40 * MIB))[0] == 413
     assert post(node, iter([bytes(MIB)] * 40))[0] == 413

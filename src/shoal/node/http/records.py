@@ -98,10 +98,10 @@ async def _save_records(request: web.Request) -> web.StreamResponse:
     with rooms.bad_lines.share() as hold_bad_lines:
         async with contextlib.AsyncExitStack() as stack:
             body = await _read_in_turn(request, stack)
-            if body.startswith(GZIP_MARK):
-                raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
             may_collect = request.headers.get(BACKLOG_HEADER) == "1"
             receipt = await _save_body(parts, await _as_lines(body), caller(request), hold_bad_lines, may_collect)
+        if not receipt.saved and _unzipped_front(body, 1):  # a piece of such a file may begin a batch of good lines
+            raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
         parts.dispatcher.count("clients", len(body))
         parts.gauges.note_receipt(receipt, time.perf_counter() - started)
         request[WAS_PLAIN] = not (receipt.late or receipt.rejected)
@@ -192,12 +192,17 @@ async def _read_front(request: web.Request, hold: Callable[[int], None]) -> tupl
     return front.getvalue(), first
 
 
+def _unzipped_front(body: bytes, most_bytes: int) -> bytes:
+    """Nothing, unless it begins as a gzip file does."""
+    if body.startswith(GZIP_MARK):
+        with contextlib.suppress(zlib.error):
+            return zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(body, most_bytes)
+    return b""
+
+
 def _first_records(front: bytes, sample_bytes: int = SAMPLES_BYTES[0]) -> Parsed:
     """The first few of a body that begins so."""
-    if front.startswith(GZIP_MARK):
-        with contextlib.suppress(zlib.error):
-            front = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(front, sample_bytes)
-    sample = front[:sample_bytes]
+    sample = (_unzipped_front(front, sample_bytes) or front)[:sample_bytes]
     if start := _ARRAY_START.match(sample):
         sample = _BETWEEN_ELEMENTS.sub(b"}\n{", sample[start.end() :].replace(b"\n", b" "))
     return parse(b"\n".join(sample.rsplit(b"\n", SAMPLE_LINES + 1)[-SAMPLE_LINES - 1 : -1]))
