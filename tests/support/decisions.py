@@ -83,7 +83,7 @@ class Node:
             DecisionLog(site.ledger, site.segments, self._now), self.restored, self.calendar, self._now
         )
         self.decisions = Decisions(site.ledger, self._now)
-        self.deciding = Deciding(self.store, self.decisions, self.calendar)
+        self.deciding = Deciding(self.store, self.decisions, self.calendar, site.ledger)
         self.intakes = IntakeWrites(self.store, self.decisions)
 
     def _now(self):

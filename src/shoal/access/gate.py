@@ -106,8 +106,8 @@ class Gate:
     def has_revoked(self, serial: str) -> bool:
         return serial in self.revoked_certificates
 
-    async def change(self, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
-        table = await change_table(self._ledger, change)
+    async def change(self, change: Callable[[AccessTable], AccessTable], call: str | None = None) -> AccessTable:
+        table = await change_table(self._ledger, change, call)
         await self.require(0)
         return table
 

@@ -13,6 +13,7 @@ from yarl import URL
 
 from shoal.ledger.etcd.restart import quorum
 from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import noting_call
 from shoal.runtime.network import RetryLater
 
 TABLE = "access/table"
@@ -187,12 +188,16 @@ async def found_table(ledger: Ledger, tokens: Iterable[Token]) -> None:
         await _write(ledger, AccessTable(tokens=tuple(tokens)), 0)
 
 
-async def change_table(ledger: Ledger, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
+async def change_table(
+    ledger: Ledger, change: Callable[[AccessTable], AccessTable], call: str | None = None
+) -> AccessTable:
     while True:
         old, revision = await read_table(ledger)
-        if (new := change(old)) == old or await _write(ledger, new, revision):
+        if (noted := await noting_call(ledger, TABLE, call)) is None:
+            return old
+        if ((new := change(old)) == old and not noted) or await _write(ledger, new, revision, noted):
             return new
 
 
-async def _write(ledger: Ledger, table: AccessTable, revision: int) -> int | None:
-    return await ledger.swap(TABLE, revision, msgspec.json.encode(table), {STAMP: b""})
+async def _write(ledger: Ledger, table: AccessTable, revision: int, also: dict[str, bytes] | None = None) -> int | None:
+    return await ledger.swap(TABLE, revision, msgspec.json.encode(table), {STAMP: b"", **(also or {})})

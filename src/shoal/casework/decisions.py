@@ -11,10 +11,10 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
-from shoal.casework.repeats import noting_call
 from shoal.detector.findings import Group
 from shoal.identity.names import SAME_EVENT_S, SHOWN_S, founding_name, held_until
 from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import noting_call
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.folding import LONGEST_NAME
 from shoal.refresh.result import Result
@@ -335,9 +335,8 @@ class Decisions:
             old, revision = await self.allowlist_with_revision()
             if (also := await noting_call(self._ledger, ALLOWLIST, call)) is None:
                 return old
-            if (new := change(old)) == old or await self._ledger.swap(
-                ALLOWLIST, revision, msgspec.json.encode(new), also
-            ):
+            is_idle = (new := change(old)) == old and not also
+            if is_idle or await self._ledger.swap(ALLOWLIST, revision, msgspec.json.encode(new), also):
                 return new
 
     async def lapse(self, freed_at: Mapping[str, float]) -> None:

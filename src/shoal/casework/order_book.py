@@ -9,8 +9,8 @@ import msgspec
 
 from shoal.casework.decisions import BadDecision
 from shoal.casework.orders import StandingOrder
-from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import noting_call
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.lifetime import Lifetime
 from shoal.runtime.tasks import keep_trying
@@ -65,9 +65,8 @@ class OrderBook(Generic[T]):
             old, revision = await self.read(), self._revision
             if (also := await noting_call(self._ledger, self._key, call)) is None:
                 return old
-            if (new := change(old)) == old or await self._ledger.swap(
-                self._key, revision, msgspec.json.encode(new), also
-            ):
+            is_idle = (new := change(old)) == old and not also
+            if is_idle or await self._ledger.swap(self._key, revision, msgspec.json.encode(new), also):
                 return new
 
     async def keep_up(self, name: str, calendar: Calendar, life: Callable[[Settings], Lifetime]) -> None:

@@ -98,7 +98,7 @@ class Casework:
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         log = DecisionLog(keeper.ledger, store, wall)
         self.verdicts = verdicts = VerdictStore(log, refresher.archive.restored, keeper.calendar, wall)
-        self.deciding = Deciding(verdicts, self.decisions, keeper.calendar)
+        self.deciding = Deciding(verdicts, self.decisions, keeper.calendar, keeper.ledger)
         self._following = Following(verdicts, refresher, self.names)
         self._freeings = FreeingsKeeper(
             keeper.calendar,

@@ -47,6 +47,7 @@ _QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/
 _DECISION_PATHS = (
     *("/v1/verdicts/", "/v1/releases", "/v1/inclusions"),
     *("/v1/allowlist", "/v1/rules", "/v1/claims", "/v1/webhooks", "/v1/watches"),
+    *("/v1/tokens/", "/v1/sso"),
 )
 _QUERY_PATHS = ("/v1/queries", "/v1/report", "/v1/evidence", "/v1/case")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected

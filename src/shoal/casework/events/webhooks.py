@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from shoal.casework.events.log import WEBHOOKS, EventLog
 from shoal.casework.events.webhook import NewWebhook, Webhook
-from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import noting_call
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result

@@ -6,8 +6,8 @@ from typing import Literal
 import msgspec
 
 from shoal.casework.decisions import BadDecision, Conflict
-from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import noting_call
 from shoal.refresh.archive.restored import RestoredIds
 
 CLAIMS = "claims"

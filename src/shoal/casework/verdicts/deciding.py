@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
@@ -38,13 +38,17 @@ from shoal.casework.verdicts.reach import allowlisted_in, members_shown, reach_o
 from shoal.casework.verdicts.standing import CoverStep
 from shoal.casework.verdicts.store import VerdictStore, Writing
 from shoal.detector.findings import Group
+from shoal.ledger.interface import Ledger
+from shoal.ledger.repeats import note_call, past_calls
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import moment, some
 from shoal.windows.calendar import Calendar
 
 OUTCOME_DIFFERS = "it would no longer do what you were shown: a decision, the allowlist or its members have changed"
+IDLE_CALLS = "verdicts"
 
+T = TypeVar("T")
 Found = tuple[Result, Group]
 
 
@@ -85,8 +89,8 @@ Propose = Callable[[Writing, str, Allowlist], tuple[Proposal | None, str | None]
 
 
 class Deciding:
-    def __init__(self, store: VerdictStore, decisions: Decisions, calendar: Calendar) -> None:
-        self._store, self._decisions, self._calendar = store, decisions, calendar
+    def __init__(self, store: VerdictStore, decisions: Decisions, calendar: Calendar, ledger: Ledger) -> None:
+        self._store, self._decisions, self._calendar, self._ledger = store, decisions, calendar, ledger
 
     async def give(
         self, asked: ChangeAsked, new: NewVerdict, found: Found | None, basis: Basis | None
@@ -155,10 +159,10 @@ class Deciding:
     async def _change(self, asked: ChangeAsked, propose: Propose) -> ChangedVerdicts:
         call = f"{asked.group}/{asked.call}" if asked.call else ""
 
-        def plan(writing: Writing) -> Appending[VerdictOutcome]:
+        def plan(writing: Writing, was_idle: bool) -> Appending[VerdictOutcome]:
             book, label = writing.book, writing.book.label_of(asked.group, writing.same)
-            if call in book.standing.calls:
-                return Appending(outcome_of(book, label, book.standing.calls[call]))
+            if was_idle or call in book.standing.calls:
+                return Appending(outcome_of(book, label, book.standing.calls.get(call, ())))
             proposal, refusal = propose(writing, label, allowlist)
             entry = proposal and writing.stamped(replace(proposal.entry, call=call))
             steps = book.standing.steps_of(entry) if entry else []
@@ -176,9 +180,25 @@ class Deciding:
         while True:
             allowlist, revision = await self._decisions.allowlist_with_revision()
             with contextlib.suppress(GivenChanged):
-                outcome = await self._store.write(plan, asked.ended)
+                outcome = await self._write_once(plan, asked.ended, call)
                 verdicts = await self._store.verdicts_on(asked.group)
                 return ChangedVerdicts(**asdict(verdicts), released=outcome.released or UNSET, outcome=outcome)
+
+    async def _write_once(self, plan: Callable[[Writing, bool], Appending[T]], ended: int, call: str | None) -> T:
+        """The log has the calls that changed it. Any other is noted beside it, and its repeat's `plan` is told so."""
+        if not call:
+            return await self._store.write(lambda writing: plan(writing, False), ended)
+        past, is_idle = await past_calls(self._ledger, IDLE_CALLS, call), False
+
+        def planned(writing: Writing) -> Appending[T]:
+            nonlocal is_idle
+            is_idle = not (appending := plan(writing, past.is_repeat)).writes
+            return appending._replace(given={**appending.given, **past.unchanged})
+
+        answer = await self._store.write(planned, ended)
+        if is_idle:
+            await note_call(self._ledger, IDLE_CALLS, call)
+        return answer
 
     def people_called(self, book: Book, asked: PersonAsked) -> list[NamedPerson]:
         if asked.name is None:
@@ -206,16 +226,16 @@ class Deciding:
     ) -> PersonDecided:
         """Releases one person, or ends their being spared."""
 
-        def plan(writing: Writing) -> Appending[tuple[int, Sequence[CoverStep]]]:
+        def plan(writing: Writing, was_idle: bool) -> Appending[tuple[int, Sequence[CoverStep]]]:
             book, standing = writing.book, writing.book.standing
             for each in self.people_called(book, asked):
                 if (key := f"{each.number}/{call}") in standing.calls:
                     return Appending((each.number, standing.calls[key]))
             numbers = Numbers.of(book.numbers_of(number := self.person_meant(book, asked, as_one=True).number))
             is_banned, is_spared = any(map(standing.is_banned, numbers)), bool(numbers & standing.spared)
-            if kind is PeopleReleased and not (is_banned or is_spared):
+            if kind is PeopleReleased and not (is_banned or is_spared or was_idle):
                 raise Conflict("nothing was changed: that person is not on the ban list")
-            if not (is_banned if kind is PeopleReleased else is_spared):
+            if was_idle or not (is_banned if kind is PeopleReleased else is_spared):
                 return Appending((number, ()))
             reason = self._calendar.erased.from_text(asked.reason)
             key = f"{number}/{call}" if call else ""
@@ -229,8 +249,11 @@ class Deciding:
             bans = book.ban_changes(steps)
             return PersonDecided(book.standing_of(person), bans.released, bans.released_ids, [it.group for it in steps])
 
-        number, steps = await self._store.write(plan, self._store.erasures_ended)
-        return await self._store.read(decided)
+        ended = self._store.erasures_ended
+        while True:
+            with contextlib.suppress(GivenChanged):
+                number, steps = await self._write_once(plan, ended, call)
+                return await self._store.read(decided)
 
 
 def _shown(

@@ -15,6 +15,7 @@ from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken,
 from shoal.access.gate import CUT_OFF, MONITORING_LEASE_S
 from shoal.access.sign_on import fetch_keys
 from shoal.access.table import NAME, AccessTable, BadChange, SignOn, Token, read_table
+from shoal.node.http.casework import call_key
 from shoal.node.http.records import Epoch
 from shoal.node.http.web import ROLE, Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
@@ -144,7 +145,7 @@ async def read_audit(request: web.Request) -> web.Response:
 
 async def _change(request: web.Request, change: Callable[[AccessTable], AccessTable]) -> AccessTable:
     try:
-        return await parts_of(request).access.gate.change(change)
+        return await parts_of(request).access.gate.change(change, call_key(request))
     except BadChange as error:
         raise Refusal(400, str(error)) from error
 

@@ -106,7 +106,8 @@ async def list_claims(request: web.Request) -> web.Response:
 async def release_groups(request: web.Request) -> web.Response:
     asked = read_parameters(request, GroupsAsked, repeated="group")
     with refusing():
-        return json(await parts_of(request).casework.queue.claims.release(asked.group, caller(request)))
+        claims = parts_of(request).casework.queue.claims
+        return json(await claims.release(asked.group, caller(request), call_key(request)))
 
 
 @routes.get("/v1/reach")
