@@ -1,5 +1,7 @@
 import base64
 import time
+from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from irctokens import tokenise
@@ -290,3 +292,49 @@ def test_a_listener_does_not_hear_all_while_it_is_out_of_a_room_in_use(session):
     ]:
         hear(session, *lines)
         assert session.hears_all == hears_all, lines
+
+
+@pytest.mark.parametrize("are_remembered", [False, True])
+def test_a_new_room_is_soon_joined_beside_thousands_of_locked_ones_which_all_get_their_turn(
+    monkeypatch, are_remembered
+):
+    locked, clock, asked = [f"#private-{number:05}" for number in range(3000)], SimpleNamespace(now=1000.0), Counter()
+    monkeypatch.setattr(rooms, "time", SimpleNamespace(monotonic=lambda: clock.now, time=lambda: clock.now))
+    session, public = Session("irc.test:6667", Login("me"), [], {}, locked * are_remembered), []
+    hear(session, ":s CAP * LS :message-tags", ":s 001 me :hi")
+
+    def serve(seconds):
+        for _ in range(2 * seconds):
+            clock.now += 0.5
+            request = session.rooms.next_request()
+            if request and request.command == "LIST":
+                hear(session, *(f":s 322 me {room} 2 :" for room in (*public, *locked)), ":s 323 me :end")
+            for room in request.params[0].split(",") if request and request.command == "JOIN" else ():
+                asked[room] += 1
+                hear(session, f":me!i@h JOIN {room}" if room in public else f":s 473 me {room} :invite only")
+
+    for number in range(6):
+        serve(5)
+        public.append(f"#new{number}")
+        serve(40)
+        assert list(session.rooms.joined) == public
+    assert min(asked[room] for room in locked) >= 2
+
+
+def test_a_list_of_made_up_rooms_is_a_trouble_until_the_real_one_comes(session):
+    assert listing(session, "#fake1 2") == ["JOIN #fake1"]
+    hear(session, ":me!shoal@h JOIN #fake1")
+    sure_at = session.rooms.listed_at
+    for number in (2, 3):
+        assert listing(session, f"#fake{number} 2") == []
+        assert "its list seems made up" in session.troubles[0] and session.rooms.listed_at == sure_at
+    assert listing(session, "#fake1 1", "#real 9") == ["JOIN #real"]
+    assert session.troubles == []
+
+
+def test_a_room_that_two_lists_show_is_joined_although_they_lack_the_listeners_own(session):
+    assert listing(session, "#hidden 2") == ["JOIN #hidden"]
+    hear(session, ":me!shoal@h JOIN #hidden")
+    assert listing(session, "#real 2") + listing(session, "#real 2") == ["JOIN #real"]
+    hear(session, ":me!shoal@h JOIN #real")
+    assert listing(session, "#real 3") == session.troubles == []

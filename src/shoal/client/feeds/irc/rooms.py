@@ -15,6 +15,7 @@ REJOIN_S = 30.0
 DESERTED_S = 30.0  # people who drop out of a small room often come straight back
 FULL_S = 600.0  # for this long after the server's limit was reached, no place is spent on an empty room
 JOIN_BYTES = 400  # a line holds 512
+MOST_BEFORE_A_LIST = 8  # requests that go first once it is due
 
 
 class JoinedRooms:
@@ -32,7 +33,8 @@ class JoinedRooms:
         other_listeners: Callable[[str], int],
     ) -> None:
         self._named, self._fold, self._other_listeners = named, fold, other_listeners
-        self._waiting = list(named or remembered)
+        self._waiting = dict.fromkeys(named or remembered)  # the newest is asked for first
+        self._retries: dict[str, None] = {}  # these have refused it, and take turns behind all that are waiting
         self._owed = set(self._waiting)  # it has been in these, and asks until it is back, since no list may show them
         self._asked_at: dict[str, float] = {}
         self._refusals: dict[str, str] = {}
@@ -44,6 +46,9 @@ class JoinedRooms:
         self._list_at = self._list_asked_at = 0.0
         self.listed_at = 0.0  # by the wall clock, when it asked for the last list that it has had whole
         self._listing: set[str] | None = None  # what the list that is under way has shown
+        self._put_off = 0  # requests that have gone before the list that is due
+        self._shown: set[str] = set()  # by the last list, and its own rooms that any earlier one has shown
+        self._expected: set[str] = set()  # those that it was in when it asked, of which a true list has some
         self._list_notice = ""
         self._is_list_in_doubt = False  # those in a room that it has left may be listeners, or people who came since
         self._list_trouble: str | None = None
@@ -65,7 +70,7 @@ class JoinedRooms:
     @property
     def is_in_all(self) -> bool:
         """Whether it is in every room that it knows to be in use, and has had the chance to know."""
-        wanted = {*map(self._fold, (*self._waiting, *self._owed)), *self._asked_at, *self._refusals}
+        wanted = {*map(self._fold, (*self._waiting, *self._retries, *self._owed)), *self._asked_at, *self._refusals}
         return (bool(self._named) or self.listed_at > 0) and wanted <= self.joined.keys()
 
     def worth_remembering(self) -> list[str]:
@@ -80,12 +85,13 @@ class JoinedRooms:
 
     def found(self, room: str) -> None:
         if not self._named:
-            self._waiting.append(room)
+            (self._retries if self._fold(room) in self._refusals else self._waiting)[room] = None
 
     def invited(self, room: str) -> None:
         """An invitation may undo a refusal, so it is taken up at once."""
         self._asked_at.pop(self._fold(room), None)
-        self.found(room)
+        if not self._named:
+            self._waiting[room] = None
 
     def in_list(self, room: str, users: int) -> None:
         if room == "*" or self._named:  # "*" stands for a private room
@@ -117,6 +123,12 @@ class JoinedRooms:
             return
         if not self._listing:
             self.list_refused(self._list_notice)
+            return
+        before, self._shown = self._shown, self._listing | (self._shown & self.joined.keys())
+        if (expected := self._expected & self.joined.keys()) and expected.isdisjoint(self._listing):
+            made_up = self._listing - before  # InspIRCd 4 invents other names for each list that it withholds
+            self._waiting = dict.fromkeys(room for room in self._waiting if self._fold(room) not in made_up)
+            self.list_refused("its list seems made up")
             return
         self._shut_out &= self._listing
         self._permanent &= self._listing
@@ -182,28 +194,31 @@ class JoinedRooms:
         now = time.monotonic()
         self._asked_at = {room: at for room, at in self._asked_at.items() if now - at < REJOIN_S}
         self._left = {room: left for room, left in self._left.items() if now - left[0] < REJOIN_S}
-        if not self._waiting:
-            self._owed = {room for room in self._owed if self._fold(room) not in self.joined}
-            self._waiting += self._owed
-        if request := self._part(now) or self._join(now):
+        self._owed = {room for room in self._owed if self._fold(room) not in self.joined}
+        self._retries |= dict.fromkeys(room for room in self._owed if self._fold(room) not in self._asked_at)
+        is_list_due = not self._named and now >= self._list_at
+        if self._put_off < MOST_BEFORE_A_LIST and (request := self._part(now) or self._join(now)):
+            self._put_off += is_list_due
             return request
-        self._waiting += self._named
-        if self._named or now < self._list_at:
+        self._waiting |= dict.fromkeys(self._named)
+        self._put_off = 0
+        if not is_list_due:
             return None
         if self._listing is not None:
             self._list_trouble = "the server does not answer LIST, so it finds no new rooms"
         self._list_at, self._listing, self._list_notice = now + UNANSWERED_S, set(), ""
         self._list_asked_at, self._is_list_in_doubt = time.time(), False
+        self._expected = self._shown & self.joined.keys()
         return build("LIST")
 
     def _end_list(self, trouble: str | None) -> None:
-        rooms = len(self.joined) + len(self._waiting)
+        rooms = len(self.joined) + len(self._waiting | self._retries)
         self._list_at = time.monotonic() + max(LEAST_LIST_S, rooms / LISTED_ROOMS_A_SECOND)
         self._listing, self._list_trouble = None, trouble
 
     def _part(self, now: float) -> Line | None:
         due = [self.joined[room] for room, at in self._leave_at.items() if self._shut_out or at <= now]
-        if not (leaving := _one_line_of(due, lambda _: True, self._most_rooms.get("PART"))):
+        if not (leaving := _one_line_of(reversed(due), lambda _: True, self._most_rooms.get("PART"))[0]):
             return None
         for folded in map(self._fold, leaving):
             del self.joined[folded], self._leave_at[folded]
@@ -219,18 +234,26 @@ class JoinedRooms:
             self._asked_at[folded] = now
             return True
 
-        asking = _one_line_of(self._waiting, is_to_ask, self._most_rooms.get("JOIN"))
-        return build("JOIN", [",".join(asking)]) if asking else None
+        for queue, rooms in (self._waiting, reversed(self._waiting)), (self._retries, iter(self._retries)):
+            asking, passed = _one_line_of(rooms, is_to_ask, self._most_rooms.get("JOIN"))
+            for room in passed:
+                del queue[room]
+            if asking:
+                return build("JOIN", [",".join(asking)])
+        return None
 
 
-def _one_line_of(rooms: list[str], is_wanted: Callable[[str], bool], most: int | None) -> list[str]:
-    """Takes rooms off the end of the list until a line is full."""
-    taken, length = list[str](), 0
-    while rooms:
-        size = len(rooms[-1].encode(errors="surrogateescape")) + 1
+def _one_line_of(
+    rooms: Iterable[str], is_wanted: Callable[[str], bool], most: int | None
+) -> tuple[list[str], list[str]]:
+    """The first wanted rooms that fill a line, and all that it has gone through."""
+    taken, passed, length = list[str](), list[str](), 0
+    for room in rooms:
+        size = len(room.encode(errors="surrogateescape")) + 1
         if taken and (length + size > JOIN_BYTES or len(taken) == most):
             break
-        if is_wanted(room := rooms.pop()):
+        passed.append(room)
+        if is_wanted(room):
             taken.append(room)
             length += size
-    return taken
+    return taken, passed
