@@ -159,3 +159,29 @@ def test_the_recipes_source_reads_logs_that_were_rotated_while_it_was_stopped_or
 
     append("f")
     assert {*ship("g", "h", meanwhile=rotate_twice_while_it_is_held_up)} == {*"defgh"}
+
+    def copy_and_truncate_before_it_has_read_the_last_line(shipper):
+        wait_for(lambda: "i" in out.read_text(), "it to read the log")
+        shipper.send_signal(signal.SIGSTOP)
+        append("j")
+        copy = tmp_path / "copy"
+        copy.write_text(log.read_text())
+        log.write_text("")
+        copy.rename(f"{log}.j")
+        shipper.send_signal(signal.SIGCONT)
+
+    append("i")
+    ship("j", meanwhile=copy_and_truncate_before_it_has_read_the_last_line)
+
+    def stop_reading(shipper):
+        """As it does for good after a line that its buffer's disk had no room for."""
+        wait_for(lambda: "k" in out.read_text(), "it to read the log")
+        shipper.send_signal(signal.SIGSTOP)
+        append("l")
+        wait_for((tmp_path / "shoal-stalled").exists, "the script to see that it has stopped")
+        sent = out.read_text().split().count("k")
+        shipper.send_signal(signal.SIGCONT)
+        wait_for(lambda: out.read_text().split().count("k") > sent, "the last lines to be sent again")
+
+    append("k")
+    ship("l", meanwhile=stop_reading)
