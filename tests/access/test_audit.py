@@ -136,6 +136,16 @@ def test_a_read_or_an_export_goes_out_only_once_it_is_logged():
         wait_for(lambda: cluster.call("GET", "/v1/report?format=csv", node="n0").status == 200, "the export")
 
 
+def test_a_read_that_shows_more_names_than_one_write_holds_is_logged_whole_and_stops_nothing():
+    users = [f"{number:04}" + "я" * 800 for number in range(1000)]
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting(number, START + 9, user, "a rare word") for number, user in enumerate(users)])
+        cluster.close_through(END)
+        assert cluster.when_sealed("GET", "/v1/search?q=rare&limit=1000").status == 200
+        events = [each for each in cluster.call("GET", "/v1/audit").json() if each["call"].startswith("GET /v1/search")]
+        assert sorted({name for each in events for name in json.loads(each["detail"])["messages_of"]}) == users
+
+
 def test_the_log_tells_long_calls_apart_and_says_whose_messages_were_read():
     with rig(1, clock=START) as cluster:
         rare = [sighting(user, START + 9, user, "a rare word", "#quiet") for user in ("ann", "bob")]

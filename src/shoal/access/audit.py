@@ -6,7 +6,7 @@ import hashlib
 import re
 import secrets
 from bisect import bisect
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from itertools import accumulate
 from typing import Literal
@@ -124,6 +124,18 @@ class Audit:
     def _add(self, event: Event) -> None:
         self._queue.append(event)
         self._queued.fire()
+
+
+def in_parts(names: Iterable[str]) -> list[list[str]]:
+    """At least one. An event with any of them fits in a write, for which no later event could otherwise be written."""
+    parts, size = [list[str]()], 0
+    for name in names:
+        more = len(msgspec.json.encode(name).decode()) + 1
+        if parts[-1] and size + more > CHARACTERS_A_WRITE:
+            parts, size = [*parts, []], 0
+        parts[-1].append(name)
+        size += more
+    return parts
 
 
 def start_of(text: str) -> str:

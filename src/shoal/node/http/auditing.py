@@ -7,15 +7,16 @@ from collections.abc import Iterable
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
-from shoal.access.audit import start_of
+from shoal.access.audit import in_parts, start_of
 from shoal.access.audit_event import Action, Event
 from shoal.node.parts import parts_of
 from shoal.records.facts import HIDDEN
 from shoal.runtime.network import RetryLater
 
 CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
-_SPEAKERS = web.RequestKey("speakers", str)
+_SPEAKERS = web.RequestKey("speakers", list[str])
 # They show no user and no message.
 UNAUDITED = {
     "/v1/records",
@@ -50,9 +51,10 @@ async def audited(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 
 def note_speakers(request: web.Request, users: Iterable[str]) -> None:
-    """For a call whose address does not say whose messages it shows."""
+    """For a call whose address does not say whose messages it shows. Very many take several events."""
     asked = {"asked": start_of(body.decode(errors="replace"))} if (body := request.get(BODY)) else {}
-    request[_SPEAKERS] = msgspec.json.encode({**asked, "messages_of": sorted(set(users))}).decode()
+    parts = in_parts(sorted(set(users)))
+    request[_SPEAKERS] = [msgspec.json.encode({**asked, "messages_of": each}).decode() for each in parts]
 
 
 async def audit_answer(request: web.Request, response: web.StreamResponse) -> None:
@@ -86,12 +88,13 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
         name=name,
         action=action,
         call=f"{request.method} {route if in_bulk or route == ERASING else address}",
-        detail=request.get(_SPEAKERS) or start_of(body.decode(errors="replace")),
+        detail=start_of(body.decode(errors="replace")),
         status=status,
         node=parts.keeper.name,
         address=request.remote or "",
     )
-    parts.access.audit.note(event, may_repeat=in_bulk or is_read, body=b"" if in_bulk else body)
+    for detail in request.get(_SPEAKERS) or [event.detail]:
+        parts.access.audit.note(replace(event, detail=detail), in_bulk or is_read, b"" if in_bulk else body)
     return event
 
 
