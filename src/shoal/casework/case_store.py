@@ -22,6 +22,7 @@ from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.case_json import case_from, case_in_pieces
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
+from shoal.casework.unkept import UnkeptCases
 from shoal.casework.verdicts.entries import LogSegment, decode_segment
 from shoal.ledger.calls import ENTRIES_FOR_A_CALL
 from shoal.ledger.encrypted import KeyLacked
@@ -111,6 +112,7 @@ def cases_among(pointers: Iterable[CasePointer]) -> list[tuple[CasePointer, Kept
 class CaseStore:
     def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
+        self.unkept = UnkeptCases(ledger)
         self._numbers, self._numbered_through = defaultdict[str, set[int]](set), 0  # of each group's pointers
 
     @property

@@ -64,6 +64,11 @@ def _versions_in(verdicts: Verdicts) -> set[int | None]:
     return {each.basis.version for each in verdicts.rulings if each.basis}
 
 
+def _since_withdrawal(verdicts: Verdicts) -> list[Ruling]:
+    """Newest first."""
+    return list(takewhile(lambda each: each.verdict, reversed(verdicts.rulings)))
+
+
 class Keeping:
     """`case_of` makes the case file of one group of a result, and `query` answers the query of a basis."""
 
@@ -104,6 +109,16 @@ class Keeping:
             self._ruled_at = loop.time()
             spawn(self._keep_in_turn(*found, asked.ended))
         return verdicts
+
+    async def withdraw(self, asked: ChangeAsked, *, revert: bool) -> ChangedVerdicts:
+        """People may have been banned meanwhile, so a verdict that has no case yet still gets one."""
+        if await self._verdicts.is_imported():
+            verdicts, kept = await asyncio.gather(self._verdicts.verdicts_on(asked.group), self.listed(asked.group))
+            stored = [each for each in kept if not (each.made and each.messages is None)]
+            rulings = _since_withdrawal(verdicts)
+            if times := [it.at for it in rulings if it.basis and not any(each.is_of(it.basis) for each in stored)]:
+                await self._store.unkept.add(verdicts.current_id, min(times))
+        return await self._deciding.withdraw(asked, revert=revert)
 
     async def _basis_of(self, result: Result, group: Group) -> Basis:
         """A long result may list only a group's link, where a period lists the words beside it too.
@@ -180,6 +195,7 @@ class Keeping:
         ids = (await self._archive.restored.read()).ids_of(id)
         if takers := await self._verdicts.read(partial(with_newcomers_from, ids)):
             raise Conflict(f"nothing was changed: its cases are the evidence against newcomers whom {takers[0]} bans")
+        await self._store.unkept.remove(ids)
         last = await self._store.last_number()
         await self._filing.forget(ids, await self._store.forget(ids, last))
 
@@ -207,23 +223,32 @@ class Keeping:
                     await self.forget(each.group)
 
     async def _catch_up(self) -> None:
-        """For every verdict since a group's last withdrawal. A case that lacks windows is tried at each new version."""
-        every = [each for each in await self._verdicts.verdicts() if each.group == each.current_id]
-        for verdicts in every:
-            for ruling in takewhile(lambda each: each.verdict, reversed(verdicts.rulings)):
-                key, version = (verdicts.group, ruling.at, ruling.basis), self._archive.head.version
-                if key in self._dealt_with or self._partial_at.get(key) == version:
-                    continue
-                try:
-                    if not await self._complete(verdicts, ruling):
-                        self._partial_at[key] = version
-                        continue
-                except (*PASSING, NotSealed) as error:
-                    log.warning("Cannot keep the case of %s yet: %s", verdicts.group, error)
-                    continue
-                except (NotRetained, CannotAnalyse, TooLarge) as error:
-                    log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
+        """For every verdict since a group's last withdrawal, and those that were withdrawn before they had a case."""
+        unkept = await self._store.unkept.read()
+        for verdicts in [each for each in await self._verdicts.verdicts() if each.group == each.current_id]:
+            for ruling in _since_withdrawal(verdicts):
+                await self._deal_with(verdicts, ruling)
+        for id in unkept:
+            verdicts, since = await self._verdicts.verdicts_on(id), (await self._store.unkept.read()).get(id, math.inf)
+            done = [await self._deal_with(verdicts, it) for it in verdicts.rulings if it.verdict and it.at >= since]
+            if all(done) and (await self._verdicts.verdicts_on(id)).revision == verdicts.revision:
+                await self._store.unkept.remove([id])
+
+    async def _deal_with(self, verdicts: Verdicts, ruling: Ruling) -> bool:
+        """Whether no more can be done for its case. One that lacks windows is tried at each new version."""
+        key, version = (verdicts.group, ruling.at, ruling.basis), self._archive.head.version
+        if key not in self._dealt_with and self._partial_at.get(key) != version:
+            try:
+                if await self._complete(verdicts, ruling):
+                    self._dealt_with.add(key)
+                else:
+                    self._partial_at[key] = version
+            except (*PASSING, NotSealed) as error:
+                log.warning("Cannot keep the case of %s yet: %s", verdicts.group, error)
+            except (NotRetained, CannotAnalyse, TooLarge) as error:
+                log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
                 self._dealt_with.add(key)
+        return key in self._dealt_with
 
     async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
         """False while windows are missing that may yet add to the case."""

@@ -34,6 +34,7 @@ KEYS = (
     Stock("verdict/* basis/* ruled/* allowlist rules watches", "kept", "rewritten", "when an analyst says so"),
     Stock("verdicts/*", "kept", "rewritten", "once its writes are in a segment"),
     Stock("case/* cases", "rewritten", "rewritten", "never"),
+    Stock("unkept", "kept", "names nobody", "once its cases are stored"),
     Stock("calls/* claims watching webhooks", "kept", "names nobody", "bounded"),
     Stock("webhook/* unsent/*", "kept", "rewritten", "once sent"),
     Stock("freed freed/*", "kept", "hashes stay", "once nothing has the name"),

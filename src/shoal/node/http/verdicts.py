@@ -167,9 +167,9 @@ async def preview_verdict(request: web.Request) -> web.Response:
 @routes.delete(VERDICTS_OF_GROUP)
 @allow("analyst", "admin")
 async def undo_verdict(request: web.Request) -> web.Response:
-    deciding, asked = parts_of(request).casework.deciding, read_parameters(request, UndoAsked)
+    keeping, asked = parts_of(request).casework.keeping, read_parameters(request, UndoAsked)
     with refusing():
-        return json(await deciding.withdraw(_change(request, asked.seen, asked.fingerprint), revert=asked.revert))
+        return json(await keeping.withdraw(_change(request, asked.seen, asked.fingerprint), revert=asked.revert))
 
 
 @routes.get(VERDICTS_OF_GROUP + "/preview")
