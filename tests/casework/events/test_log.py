@@ -1,9 +1,13 @@
 """The log of events, on a real ledger."""
 
+from collections import defaultdict
+from random import Random
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from shoal.casework.events import log as event_log
 from shoal.casework.events import log_feed
 from shoal.casework.events.log import LAST, LOG, EventLog, Logged, Subscription, Untaken, entries_for
 from shoal.ledger.encrypted import KeyLacked
@@ -62,6 +66,46 @@ async def test_more_events_than_can_wait_are_all_kept_for_a_dead_receiver_and_th
     assert len((await log.subscription("dead"))[0].waiting) == 400 and len(await log.owed_subjects()) == 900
     assert sorted(await rounds("dead", lambda id: id != "e7")) == sorted(set(every) - {"e7"})
     assert len(await ledger.scan(LOG, LOG + "~")) == 1 and await log.owed_subjects() == {"g-7"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_refused_matches_hold_up_no_other_subject_and_all_come_once_in_order(ledger, monkeypatch, seed):
+    monkeypatch.setattr(log_feed, "MOST_WAITING", 6)
+    for module in (log_feed, event_log):
+        monkeypatch.setattr(module, "EVENTS_A_PAGE", 7)
+    log, random, written, taken = EventLog(ledger), Random(seed), defaultdict(list), defaultdict(list)
+    await log.advance("dead", (await log.subscription("dead"))[1], Subscription(10**6))
+
+    async def as_it_is(event):
+        return event
+
+    async def one_round(refused):
+        subscription, revision = await log.subscription("sound")
+        feed = log_feed.LogFeed(subscription, ["verdict.given", "watch.matched"], log, lambda: 0, as_it_is, each_apart)
+        has_more, before = await feed.queue_more(), sum(map(len, taken.values()))
+        for owed in feed.owed():
+            event = await owed.make()
+            owed.settle(event.subject not in refused)
+            taken[event.subject] += [event.id] * (event.subject not in refused)
+        assert len(feed.subscription.waiting) < 6 + 4 + 7
+        await log.advance("sound", revision, feed.subscription)
+        await log.trim()
+        return has_more or before < sum(map(len, taken.values()))
+
+    for turn, refused in enumerate([{"w-1"}, {"w-1", "w-2"}, {"w-2", "w-3"}, set()]):
+        for number in range(40):
+            subject = random.choice(["w-1", "w-1", "w-2", "w-3", "w-4", "g-1"])
+            kind, slot = ("verdict.given", None) if subject == "g-1" else ("watch.matched", 5)
+            written[subject].append(id := f"e{turn}-{number}")
+            await log.add(Logged(id, kind, subject, msgspec.Raw(b"1"), slot))
+            if random.random() < 0.2:
+                await log.collect()
+                await one_round(refused)
+        await log.collect()
+        while await one_round(refused):
+            pass
+        assert all(taken[each] == written[each] for each in written.keys() - refused)
+    assert not await ledger.scan(LOG, LOG + "~")
 
 
 async def test_a_collector_that_read_an_event_before_an_erasure_does_not_bring_the_name_back(ledger, monkeypatch):

@@ -13,7 +13,8 @@ from shoal.casework.events.bodies import Event
 from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Logged, Subscription
 from shoal.casework.events.log_feed import LogFeed
-from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
+from shoal.casework.events.receiver import CallFailure, post, request_for
+from shoal.casework.events.turns import Turns
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhook import Webhook
 from shoal.casework.service import Casework
@@ -23,21 +24,17 @@ from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 
 ROUND_S = 2.0  # progress is noted this often, so a sender that dies leaves few calls to be repeated
-LONGEST_PAUSE_S, LONGEST_RETRY_PAUSE_S = 15.0, 60.0
 
 log = logging.getLogger(__name__)
 
 
 class WebhookCalls:
-    """A receiver that seems down gets a pause before any call. One that only refuses a call gets it before repeats.
-
-    So an event that it will never take holds up no other. Links lead to `console`, unless the webhook names its own.
-    """
+    """Links lead to `console`, unless the webhook names its own."""
 
     def __init__(self, id: str, console: str, calendar: Calendar, archive: Archive, casework: Casework) -> None:
         self._id, self._console, self._calendar = id, console, calendar
         self._archive, self._casework = archive, casework
-        self._any_call, self._repeats = Backoff(LONGEST_PAUSE_S), Backoff(LONGEST_RETRY_PAUSE_S)
+        self._turns = Turns()
         self.is_removed = self.is_failing = False
 
     async def round(self) -> float | None:
@@ -54,10 +51,10 @@ class WebhookCalls:
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
         feeds: list[EventFeed] = [each for each in (logged, versions, long) if each]
         has_more = any([await feed.queue_more() for feed in feeds])
-        due = [each for each in _owed(feeds) if not (has_more and each.tries)]
+        due = [each for each in self._owed(feeds) if not (has_more and each.tries)]
         webhook = await self._call(before.webhook, due)
 
-        left, after = _owed(feeds), replace(before.at(versions.place), long=long.place if long else UNSET)
+        left, after = self._owed(feeds), replace(before.at(versions.place), long=long.place if long else UNSET)
         trouble = webhook.trouble if webhook.is_gone or (left and left[-1].tries) else None
         expired = webhook.expired + sum(feed.expired for feed in feeds)
         after = replace(
@@ -69,7 +66,10 @@ class WebhookCalls:
         if after != before:
             await casework.webhooks.advance(after, revision)
         self._tell_operator(before.webhook, after.webhook)
-        return 0.0 if has_more else self._wait_s(webhook, left[0]) if left else None
+        return 0.0 if has_more else min((self._wait_s(webhook, each) for each in left), default=None)
+
+    def _owed(self, feeds: Sequence[EventFeed]) -> list[Owed]:
+        return self._turns.in_order(each for feed in feeds for each in feed.owed())
 
     async def _report(self, result: Result) -> AlertReport:
         """An alert cannot be taken back, so it waits for the benign rules however long they take."""
@@ -93,6 +93,7 @@ class WebhookCalls:
             lambda: self._calendar.page.readable_from,
             make,
             self._casework.verdicts.circles,
+            may_set_aside=not self._calendar.page.is_upgrading,
         )
 
     def _tell_operator(self, before: Webhook, after: Webhook) -> None:
@@ -104,18 +105,19 @@ class WebhookCalls:
             log.warning("Webhook %s has now missed %d events or versions, which expired.", self._id, after.expired)
 
     def _wait_s(self, webhook: Webhook, owed: Owed) -> float:
-        asked_s = (webhook.paused_until or 0) - time.time()
-        return max(0.0, asked_s, self._any_call.left_s, self._repeats.left_s if owed.tries else 0.0)
+        return max((webhook.paused_until or 0) - time.time(), self._turns.wait_s(owed))
 
     async def _call(self, webhook: Webhook, calls: Sequence[Owed]) -> Webhook:
         """Until it is time to pause or to note the progress, or an erasure has outdated what the round has read."""
         deadline, step = time.monotonic() + ROUND_S, self._calendar.page.erasure_step
         for owed in calls:
-            if self._wait_s(webhook, owed) or time.monotonic() > deadline or self._calendar.page.erasure_step > step:
+            if time.monotonic() > deadline or self._calendar.page.erasure_step > step:
                 break
+            if self._wait_s(webhook, owed):
+                continue
             failure = await self._try(webhook, owed)
             owed.settle(failure is None)
-            self._pace(owed, failure)
+            self._turns.note(owed, failure)
             until = time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
             webhook = replace(webhook, paused_until=until)
             if failure and not webhook.is_gone:
@@ -134,18 +136,3 @@ class WebhookCalls:
         event.url = (webhook.console or self._console) + event.url
         request = await asyncio.to_thread(request_for, event, webhook.format, webhook.secret or None)
         return await post(webhook.url, webhook.format, *request)
-
-    def _pace(self, owed: Owed, failure: CallFailure | None) -> None:
-        if failure and failure.is_general:
-            self._any_call.fail()
-        else:
-            self._any_call.reset()
-        if failure and self._repeats.left_s <= 0:  # or a stream of new calls that fail would put off every repeat
-            self._repeats.fail()
-        elif owed.tries and not failure:
-            self._repeats.reset()
-
-
-def _owed(feeds: Sequence[EventFeed]) -> list[Owed]:
-    """Those with the fewest tries go first."""
-    return sorted((each for feed in feeds for each in feed.owed()), key=lambda each: each.tries)

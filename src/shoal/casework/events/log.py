@@ -47,11 +47,20 @@ class Untaken(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Subscription(msgspec.Struct, frozen=True):
-    """A subscriber's place in the log. Of the events up to `seen`, it is owed only those that are `waiting`."""
+    """A subscriber's place in the log. Of the events up to `seen`, it is owed only those that are `waiting`.
+
+    It is also owed the matches of each watch that is set `aside`, after the number that this gives.
+    """
 
     seen: int
     waiting: tuple[Untaken, ...] = ()
     format: Literal[1] = 1
+    aside: dict[str, int] = {}
+
+    @property
+    def read_from(self) -> int:
+        """The events after this number are still to be read."""
+        return min([self.seen, *self.aside.values()])
 
 
 def entries_for(events: Sequence[Logged]) -> dict[str, bytes]:
@@ -137,7 +146,7 @@ class EventLog:
     async def trim(self) -> None:
         """Deletes the events that every subscriber has seen, but for the stretch in which some are still waiting."""
         (last, _), subscriptions = await self._counter(), (await self.subscriptions()).values()
-        stop = min([last, *(each.seen for each in subscriptions)]) + 1
+        stop = min([last, *(each.read_from for each in subscriptions)]) + 1
         held = [each.waiting[end].number for each in subscriptions if each.waiting for end in (0, -1)]
         await self._ledger.delete(_key(0), _key(min([stop, *held])))
         if held and max(held) + 1 < stop:
@@ -150,7 +159,7 @@ class EventLog:
         subjects = {untaken.subject for each in subscriptions for untaken in each.waiting}
         for entry in (await self._ledger.scan(NEW, NEW + "~")).values():
             subjects.update(event.subject for event in _decode(entry.value))
-        for after in range(min(each.seen for each in subscriptions), last := await self.last(), EVENTS_A_PAGE):
+        for after in range(min(each.read_from for each in subscriptions), last := await self.last(), EVENTS_A_PAGE):
             subjects.update(event.subject for event in (await self.page(after, last)).values())
         return subjects
 

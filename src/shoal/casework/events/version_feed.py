@@ -17,7 +17,7 @@ from shoal.casework.events.webhooks import Alert, FeedPlace, read_result
 from shoal.casework.queue.answers import Related
 from shoal.casework.report import Report
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, is_long
 from shoal.runtime.network import RetryLater
 
 MOST_KNOWN = 10_000  # far more than a result has groups, and 150 kB of the ledger
@@ -98,7 +98,8 @@ class VersionFeed:
 
     def owed(self) -> list[Owed]:
         return [
-            Owed(each.tries, partial(self._make, each), partial(self._settle, each)) for each in self._waiting.values()
+            Owed(each.tries, partial(self._make, each), partial(self._settle, each), (is_long(each.version), each.key))
+            for each in self._waiting.values()
         ]
 
     async def _make(self, alert: Alert) -> GroupEvent | SurgeEvent | None:
