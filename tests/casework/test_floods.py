@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import START, sighting
 
@@ -54,3 +56,16 @@ def test_a_flood_has_the_same_evidence_on_a_small_node_and_a_case_that_fits(tmp_
         sampled, whole = (cluster.call("GET", f"/v1/case?group={group}", node=node).json() for node in ("n1", "n2"))
         assert 0 < sampled["messages_omitted"] == 530 - len(sampled["messages"])
         assert (len({each["id"] for each in whole["messages"]}), whole["messages_omitted"]) == (530, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a case is one object, which must fit in memory")
+def test_a_kept_case_has_every_message_however_many_there_are(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(SMALL.replace("n0.json", "no node's"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with rig(1, clock=START) as cluster:
+        cluster.save(list(flood()))
+        cluster.close_through(START + 900)
+        (group,) = (each["id"] for each in cluster.latest()["groups"] if "zombie0" in each["members"])
+        cluster.when_sealed("PUT", f"/v1/verdicts/{group}", {"verdict": "coordinated", "reason": "spam"})
+        (kept,) = wait_for(lambda: cluster.call("GET", "/v1/cases").json(), "the case")
+        assert kept["messages"] == 530
