@@ -19,6 +19,7 @@ from shoal.erasure.late_freeings import free_for_next_holders, next_holders_alia
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
 from shoal.records.record import Alias, Message, Presence, encode, stable_hash
+from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased, Erasure, aliases_in
@@ -65,7 +66,7 @@ class LateNames:
         is_in_doubt = (np.isin(~parsed.name_hash, names) & is_old & parsed.is_message).any()
         places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & ~parsed.is_alias)
         if said := dict(zip(places.tolist(), map(_decode_line, parsed.only(places).records), strict=True)):
-            with contextlib.suppress(RetryLater, TimeoutError):
+            with contextlib.suppress(RetryLater, TimeoutError, TooLarge):
                 async with asyncio.timeout(PATIENCE_S):
                     survey = await self._survey(aliases, erased)
                     holders = await survey.including({each.user for each in said.values()}, with_messages=False)
@@ -95,7 +96,7 @@ class LateNames:
     async def _onward(self, names: set[str], aliases: list[Alias], erased: Erased) -> set[int]:
         """The names that they went on to from these, by aliases that another relay had sent before."""
         found, asked = set(names), set[str]()
-        with contextlib.suppress(RetryLater, TimeoutError):
+        with contextlib.suppress(RetryLater, TimeoutError, TooLarge):
             async with asyncio.timeout(PATIENCE_S):
                 survey = await self._survey(aliases, erased)
                 while found != asked:

@@ -1,8 +1,9 @@
 """Gathers the saved aliases that say who is behind some names, from the name tables of the crews that keep them."""
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Set
-from typing import Literal
+from typing import Literal, TypeVar
 
 from shoal.identity.clocks import Clocks, KnownClocks
 from shoal.identity.unnamed import possible_errors
@@ -11,11 +12,13 @@ from shoal.records.record import Alias
 from shoal.records.reported import packed_relays
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.memory import memory_limit
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Settings
 
 ROUNDS_A_DAY = 12  # each asks for one more link of a chain, and so many cost as much as looking ahead through a day
 MOST_ALIASES = memory_limit() // 4 // 800  # each takes about so many bytes
 
+T = TypeVar("T")
 Reach = Literal["own", "both ways"]
 """The aliases of the names alone, or also those that give other names to them."""
 
@@ -25,6 +28,13 @@ def lanes_to_ask(names: Iterable[str], reach: Reach, first_slot: int, settings: 
     if reach == "own":
         return settings.names_by_lane(names, first_slot)
     return {lane: list(names) for lane in range(settings.lanes)}
+
+
+async def unless_unreadable(search: Awaitable[T]) -> T | None:
+    """For a duty that must go on. Names that lead to too many aliases are to it as those whose crew is away."""
+    with contextlib.suppress(RetryLater, TooLarge):
+        return await search
+    return None
 
 
 class AliasSearch:

@@ -29,6 +29,7 @@ from shoal.refresh.groups.standing import NO_STANDING, RuleStanding, merged
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import FIRST_LONG, Result, is_long
 from shoal.refresh.service import Results
+from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
@@ -292,7 +293,7 @@ class RuleHiding:
             await asyncio.sleep(pause_s)
             try:
                 conduct = await conduct_of(self._inquiry, result, group)
-            except NotRetained:
+            except (NotRetained, TooLarge):
                 break
             except RetryLater:
                 continue

@@ -24,9 +24,10 @@ from shoal.native import blobs
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, decode_message
 from shoal.records.reported import PackedAliases
+from shoal.refresh.alias_search import unless_unreadable
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers
-from shoal.runtime.tasks import PASSING, or_none, together
+from shoal.runtime.tasks import PASSING, together
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import CREW_SIZE, Window
 
@@ -86,7 +87,7 @@ class RenamedCopies:
         doubtful, names = await self._matcher.run(partial(_sharing_keys, new, earlier, lanes), nbytes)
         if not doubtful:
             return []
-        await or_none((survey := self._survey()).including(names, with_messages=False))
+        await unless_unreadable((survey := self._survey()).including(names, with_messages=False))
         rules = self._calendar.settings.alias_life, self._clocks(), self._matcher.horizon_at(slot)
         work = partial(_copies, doubtful, PackedAliases(survey.aliases), *rules)
         return await self._matcher.run(work, sum(len(each.record) for each in doubtful))

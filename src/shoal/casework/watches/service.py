@@ -41,6 +41,7 @@ from shoal.reading.snapshots import Snapshots
 from shoal.records.facts import HIDDEN
 from shoal.records.record import decode_stub
 from shoal.records.typed_terms import typed_keywords
+from shoal.refresh.alias_search import unless_unreadable
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
 from shoal.runtime.network import RetryLater
@@ -170,7 +171,8 @@ class Watches:
     async def _people(self, records: list[bytes], clocks: Clocks) -> list[str]:
         """By the names that open their accounts. An alias that cannot be read holds up no alert."""
         survey, page, names = self._survey(), self._calendar.page, {decode_stub(each).user for each in records}
-        if not (names and (holders := await or_none(survey.including(names, with_messages=False))) and survey.aliases):
+        holders = await unless_unreadable(survey.including(names, with_messages=False)) if names else None
+        if not (holders and survey.aliases):
             return [""] * len(records)
         span = survey.since, page.closed_through
         whole = WholeRange(*span, *span, Spoken.of(survey.since, ((each.name, each.ts) for each in holders.said)))

@@ -18,9 +18,10 @@ from shoal.casework.watches.renamed import RenamedCopies
 from shoal.casework.watches.scanning import WindowScanner
 from shoal.casework.watches.watch import MatchPlace, TextWatch, Watching
 from shoal.ledger.interface import Ledger
+from shoal.refresh.alias_search import unless_unreadable
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
-from shoal.runtime.tasks import keep_trying, or_none
+from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar, Page
 
 KEY = "watching"
@@ -92,7 +93,7 @@ class Watcher:
     async def _following_renames(self, watches: list[TextWatch], slot: int) -> list[TextWatch]:
         """While some aliases cannot be read, the names that are known must do, or no watch would be searched for."""
         active = [each for each in watches if slot * self._calendar.settings.window_s < each.until]
-        if not (news := await or_none(self._accounts.follow(active))):
+        if not (news := await unless_unreadable(self._accounts.follow(active))):
             return watches
         return await self._book.change(
             lambda old: [replace(it, names=news[it.id]) if it.id in news and it in watches else it for it in old]
