@@ -1,10 +1,14 @@
 """What confirming costs is bounded by rules that do not depend on how users are split."""
 
+import itertools
+
 import numpy as np
 
+from shoal.arrays.runs import counts_of
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.detector.confirm import match, rounds, signature
+from shoal.detector.confirm import marks, match, rounds, signature
+from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.detect import detect
 from shoal.records.table import Table
@@ -52,6 +56,59 @@ def test_a_spent_budget_spares_a_group_with_rare_words_on_any_number_of_seats(mo
     assert list(+team.skipped) == ["candidates"]
     assert 0 < max(read) <= 0.02 * len(table)
     assert spread(table, 7)[0].groups == groups
+
+
+def test_crews_with_one_word_list_are_counted_within_a_bound_on_any_number_of_seats(monkeypatch):
+    chat = Chat(users=300, seed=0)
+    words, bots = chat.rare(45), chat.newcomers(12)
+    chat.lockstep(bots, chat.rare(6), chat.turns(5))
+    for _ in range(60):
+        own, crew = chat.pick(words, 5), chat.newcomers(9)
+        for second, person in itertools.product(chat.turns(4), crew):
+            chat.say(person, second + chat.random.uniform(0, 9), ["free", "nitro", *chat.pick(own, 4)], chat.any_room())
+    unbounded, sampled, count = central(table := chat.table()).groups, [], Counter.count
+
+    def counted(self, matches, signatures, **options):
+        sampled.append(signatures.sampled_shares[matches.candidate].sum())
+        return count(self, matches, signatures, **options)
+
+    monkeypatch.setattr(rounds, "FREE_ACTS", 30_000)
+    monkeypatch.setattr(marks, "ACTS_AT_ONCE", 1000)
+    monkeypatch.setattr(Counter, "count", counted)
+    groups = detect(table, PERIOD, team := Team.solo()).groups
+    assert max(sampled) <= 30_000 and team.skipped["candidates"]
+    assert sorted(bots) in [group.members for group in groups]
+    assert {name for each in groups for name in each.members} >= {name for each in unbounded for name in each.members}
+    monkeypatch.setattr(marks, "ACTS_AT_ONCE", 1 << 30)
+    assert spread(table, 2)[0].groups == groups
+
+
+def test_a_candidate_that_outgrows_its_signature_beside_a_great_flood_is_sampled_by_its_members(monkeypatch):
+    chat = Chat(users=1500, seed=0)
+    raiders, script = chat.newcomers(1200), chat.rare(5)
+    for person in raiders * 2:
+        chat.say(person, chat.random.uniform(300, 360), script + chat.filler(2), "#hall")
+    sampled, count, learned = [], Counter.count, rounds._learned
+
+    def counted(self, matches, signatures, **options):
+        tallies = count(self, matches, signatures, **options)
+        sampled.extend([] if "read_shares" in options else counts_of(tallies.traits[:, 0])[1])
+        return tallies
+
+    def with_a_slice(*given):
+        """As if five of the raiders had given a signature of their own."""
+        signatures = learned(*given)
+        both = signatures.take(np.append(np.arange(len(signatures.key)), signatures.size.argmax()))
+        return both._replace(size=np.append(signatures.size, np.int32(5)))
+
+    monkeypatch.setattr(signature, "GREAT_FLOOD", 1000)
+    monkeypatch.setattr(signature, "MOST_SAMPLED", 500)
+    monkeypatch.setattr(rounds, "_learned", with_a_slice)
+    monkeypatch.setattr(Counter, "count", counted)
+    groups = central(table := chat.table()).groups
+    assert [group.members for group in groups] == [sorted(raiders)]
+    assert 100 < max(sampled) <= 500
+    assert spread(table, 3)[0].groups == groups
 
 
 def test_a_name_among_common_words_gives_the_same_group_on_any_number_of_seats(seed):

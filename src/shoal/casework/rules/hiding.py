@@ -317,7 +317,7 @@ class RuleHiding:
             await asyncio.sleep(pause_s)
             try:
                 conduct = await conduct_of(self._inquiry, result, group, posts)
-            except NotRetained:
+            except (NotRetained, TooLarge):
                 break
             except RetryLater:
                 continue
