@@ -47,6 +47,8 @@ RARE = 1e-3
 
 STOCK_WORDS = 6.5
 """Several people seldom think of the same longer sentence."""
+FIRST_SECONDS = 15
+"""A crowd takes longer than this to react, so more of its wave shows that it is no flood."""
 TYPED_LINES = 3
 """People who write their own sentences do not keep up more than so many in half a minute."""
 
@@ -145,6 +147,18 @@ class Profile:
             return False
         is_stock_phrase = self.length < STOCK_WORDS and is_everyday(self.words).all()
         return bool(is_stock_phrase or (self.brief and self.own_words < min(PHRASE, self.length / 2)))
+
+    @property
+    def has_just_begun(self) -> bool:
+        """Whether people have each said a name once, in sentences of their own, and only in the range's last seconds.
+
+        They seem to start together just because the range has no more of them. The first seconds of news look so.
+        """
+        tally = self.tally
+        is_cut_short = tally.acts_by_bin[-1] and np.ptp(tally.arrivals) <= FIRST_SECONDS * 1000
+        is_once = _NEARLY_ALL * tally.sums.acts <= self.size
+        is_a_name = self.own_words < min(PHRASE, self.length / 2) and not is_address(self.words).any()
+        return bool(is_cut_short and is_once and is_a_name)
 
     @property
     def is_talk_with_one(self) -> bool:

@@ -34,7 +34,9 @@ def profile_of(tally: Tally, index: Index, *, learning: bool = False) -> Profile
 
 
 def _verdict(profile: Profile, probability: float, features: Array, threshold: float) -> Verdict:
-    may_be_innocent = profile.is_a_visit or (probability >= threshold and profile.is_talk_with_one)
+    may_be_innocent = profile.is_a_visit or (
+        probability >= threshold and (profile.is_talk_with_one or profile.has_just_begun)
+    )
     if may_be_innocent and not (profile.tally.by_ticks or profile.tally.is_raid or features[_PUSHING].any()):
         probability = min(probability, EVEN_ODDS)
     if probability < threshold:
