@@ -139,8 +139,9 @@ class Intake:
         if refused:
             accounts = accounts_of(parsed.name_hash, parsed.is_alias, slots).tolist()
             rows = [row for row, account in enumerate(accounts) if account in refused]
-            keys = map(exemptions_for, parsed.only(np.array(rows, np.intp)).as_saved())
-            over = {row: refused[accounts[row]] for row, [key] in zip(rows, keys, strict=True) if key not in refused}
+            keys, places = exemptions_for(list(parsed.only(np.array(rows, np.intp)).as_saved()))
+            in_order = keys[np.argsort(places)].tolist()  # a line has one sighting
+            over = {row: refused[accounts[row]] for row, key in zip(rows, in_order, strict=True) if key not in refused}
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
         return blobs.count(blob for at, blob in hands if at in late) if late else 0, over

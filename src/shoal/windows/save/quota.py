@@ -20,6 +20,9 @@ Aliases stay in memory for their whole life, so a window may also take only half
 windows have left for them.
 """
 
+from collections.abc import Sequence
+from itertools import compress
+
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
@@ -76,13 +79,15 @@ def accounts_of(
     return name_hashes + is_alias + slots.view(np.uint64) * _SLOT_MIXER
 
 
-def exemptions_for(record: bytes) -> list[int]:
-    """A key for each of its sightings. Listed among the refused accounts, it says that one is saved all the same."""
-    if not record.startswith(SIGHTED_PREFIX):
-        return [xxhash.xxh3_64_intdigest(unmarked(record))]
-    _, marks, times = Sightings.of_blob(record)
-    keys = mixed(mixed(times.view(np.uint64) + np.uint64(xxhash.xxh3_64_intdigest(timeless(record)))) + marks)
-    return list(keys.tolist())
+def exemptions_for(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
+    """A key for each sighting, and its record's place. Listed among the refused accounts, it is saved all the same."""
+    is_sighted = np.array([each.startswith(SIGHTED_PREFIX) for each in records], np.bool_)
+    bare = (timeless(each) if sighted else unmarked(each) for each, sighted in zip(records, is_sighted, strict=True))
+    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, bare), np.uint64, len(records))
+    sightings = Sightings.of_blob(b"".join(compress(records, is_sighted)))
+    places, others = np.flatnonzero(is_sighted)[sightings.owner], np.flatnonzero(~is_sighted)
+    keys = mixed(mixed(sightings.ts.view(np.uint64) + hashes[places]) + sightings.mark)
+    return np.append(keys, hashes[others]), np.append(places, others)
 
 
 class _Charged:
@@ -123,14 +128,18 @@ class Bill:
 def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: dict[int, Limit]) -> dict[int, Limit]:
     """For the records of refused accounts that were saved before, or are copies."""
 
-    def keys_in(blob: bytes) -> dict[int, Limit]:
+    def keys_in(blob: bytes) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
+        """With the account of each."""
         own = _Charged(blob, slot)
-        spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
-        theirs = ((account, blob[start : start + size]) for account, (start, size) in spans if account in refused)
-        return {key: refused[account] for account, record in theirs for key in exemptions_for(record)}
+        theirs = np.isin(own.accounts, np.fromiter(refused, np.uint64, len(refused)))
+        keys, places = exemptions_for(
+            [blob[at : at + size] for at, size in own.rows[theirs][["start", "size"]].tolist()]
+        )
+        return keys, own.accounts[theirs][places]
 
-    gone = keys_in(fresh).keys() - keys_in(taken)
-    return {key: limit for key, limit in keys_in(offered).items() if key not in gone}
+    (keys, accounts), kept = keys_in(offered), keys_in(taken)[0]
+    is_exempt = np.isin(keys, kept) | ~np.isin(keys, keys if fresh is offered else keys_in(fresh)[0])
+    return dict(zip(keys[is_exempt].tolist(), map(refused.__getitem__, accounts[is_exempt].tolist()), strict=True))
 
 
 class Quota:
