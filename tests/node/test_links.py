@@ -383,3 +383,20 @@ async def test_a_link_that_has_backed_off_is_dialled_as_soon_as_its_peer_calls(m
         while one.links.is_down("third"):
             await asyncio.sleep(0.02)
         assert await one.links.call("third", Echo(b"back")) == b"back"
+
+
+@pytest.mark.parametrize(("status", "sharing"), [(503, 2), (403, 1)])
+async def test_a_node_that_is_starting_is_dialled_as_if_every_link_had_failed(peer, monkeypatch, status, sharing):
+    async def refuse(_):
+        return web.Response(status=status)
+
+    asked = asyncio.Queue()
+    monkeypatch.setattr(redials, "pause_s", lambda _, sharing: asked.put_nowait(sharing) or 3600)
+    await (runner := web.ServerRunner(web.Server(refuse))).setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    async with serving("a") as one:
+        one.urls |= {"b": peer.url, "starting": "http://{}:{}".format(*runner.addresses[0])}
+        await one.links.call("b", Echo(b""))
+        one.links.sound("starting")
+        assert await asked.get() == sharing
+    await runner.cleanup()

@@ -9,7 +9,8 @@ import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
+from http import HTTPStatus
 from typing import NamedTuple, cast
 
 import aiohttp
@@ -39,11 +40,11 @@ class _Note(NamedTuple):
 
 
 class Link:
-    """While it is down, calls fail at once and it keeps trying to connect."""
+    """While it is down, calls fail at once and it keeps trying to connect. `links` are all that its node has."""
 
-    def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour, links_down: Callable[[], int]) -> None:
+    def __init__(self, name: str, url: str, dialler: Dialler, detour: Detour, links: Collection["Link"]) -> None:
         self.name, self.url = name, url
-        self._links_down, self._called = links_down, Signal()
+        self._links, self._called = links, Signal()
         self.down: str | None = None
         self.unused_ticks = self._quiet_ticks = self._arrivals = self._note_ticks = 0
         self._heard_of_at = 0  # the quiet tick since which a third node has heard the peer
@@ -199,7 +200,7 @@ class Link:
     async def _connect(self) -> None:
         loop, failures = asyncio.get_running_loop(), 0
         while True:
-            self._connected, calls, began = False, self._called.count, loop.time()
+            self._connected, calls, began, status = False, self._called.count, loop.time(), 0
             try:
                 async with self._dialler.dial(self.name, self.url, has_failed=self.down is not None) as transport:
                     self._connected, self.down, self._stalled = True, None, False
@@ -209,7 +210,10 @@ class Link:
                 self._fail("closed the link")
                 failures, calls, began = 0, self._called.count, loop.time()
             except (aiohttp.ClientError, OSError) as error:
-                is_stranger = isinstance(error, aiohttp.ClientResponseError) and error.status == 404
+                status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
+                is_stranger = status == HTTPStatus.NOT_FOUND
                 self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
             self._connected, failures = False, failures + 1
-            await self._called.after(calls, began + redials.pause_s(failures, self._links_down()) - loop.time())
+            is_starting = status == HTTPStatus.SERVICE_UNAVAILABLE
+            sharing = sum(is_starting or each.down is not None for each in self._links)
+            await self._called.after(calls, began + redials.pause_s(failures, sharing) - loop.time())

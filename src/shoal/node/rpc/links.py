@@ -130,11 +130,8 @@ class Links:
         if link := self._links.get(node):
             link.note_call()
 
-    def _count_down(self) -> int:
-        return sum(link.down is not None for link in self._links.values())
-
     def _link(self, node: str) -> Link:
         if (url := self._url_of(node)) is None:
             raise RetryLater(f"{node} is not in the cluster")
-        self._links[node] = Link(node, url, self._dialler, self._detours.send, self._count_down)
+        self._links[node] = Link(node, url, self._dialler, self._detours.send, self._links.values())
         return self._links[node]
