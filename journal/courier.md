@@ -60,6 +60,7 @@ Under load the difference is large, though each figure is one refresh. Beside 25
 
 - Each node has one more process, with about 90 lines at 400 nodes and 145 at 1,000.
 - A negative niceness needs root or `LimitNICE`. Lowering the node's own priority would work anywhere, but cannot be undone, and would also rank it below other programs on its machine.
+- A seat that outranks its node starves the saving for as long as it computes. With a raid of 100,000 on four cores, relays fell 190 s behind in place of 61, in one run on a crowded machine. So a seat of over 600,000 records keeps the usual priority.
 - A courier that hangs holds a refresh up for ten seconds, since its node still answers the polls.
 
 ## Not tried

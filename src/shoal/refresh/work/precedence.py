@@ -28,6 +28,7 @@ NICENESS_BESIDE_A_COURIER = -8
 """For a courier, and added for the seats that it serves. They need nothing of the node's loop, which keeps a seventh
 of a contested core. Without the right to raise a priority they are the loop's equals. See journal/courier.md.
 """
+MOST_RECORDS_AHEAD = 600_000  # of such a seat. A larger one computes for so long that it would starve the saving
 GIVE_WAY = "reissue", "query", "long"
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0

@@ -23,7 +23,14 @@ from shoal.refresh.work.hosting import Running
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import JobKind, Plan
-from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_BESIDE_A_COURIER, NICENESS_FOR_A_MATE, Precedence
+from shoal.refresh.work.precedence import (
+    GIVE_WAY,
+    MOST_RECORDS_AHEAD,
+    NICENESS,
+    NICENESS_BESIDE_A_COURIER,
+    NICENESS_FOR_A_MATE,
+    Precedence,
+)
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
@@ -261,7 +268,8 @@ class Worker:
         job, correspondent = seat.plan.job, self.mail.correspondent(seat.boxes[member])
         correspondent = correspondent._replace(on_clock=seat.clock.processes.append)
         timed = partial(timeline.recorded, job.kind, job.question.end, seat.plan.attempt, member, work)
-        niceness = seat.niceness + NICENESS_BESIDE_A_COURIER * seat.boxes[member].has_courier
+        goes_ahead = seat.boxes[member].has_courier and self._records(seat.lanes, job.scope) <= MOST_RECORDS_AHEAD
+        niceness = seat.niceness + NICENESS_BESIDE_A_COURIER * goes_ahead
         return await self._pool.converse(timed, correspondent, niceness, resident)
 
     async def _read(self, seat: _Seat, sizes: list[int]) -> list[SeatReading]:
