@@ -131,5 +131,5 @@ So only a group with no tile, no long result and no verdict keeps one, which is 
 - Solving the blocks takes each helper about 0.7 s with 25 seats.
 - Opening the evidence of 100,000 members took 16 s, and 7 s the second time, for an answer of 22 MB. Its profile is flat.
 - A flood that is most of a range is still searched twice.
-- On 400 machines, the tail's rounds on the seats cost more than any of these.
+- On 400 machines, the tail's rounds on the seats cost more than any of these. [The heads](heads.md) have since taken them over.
 - The event has not run for its whole 15 minutes.
