@@ -54,6 +54,9 @@ Their payloads use the whole team's wire, so replicas and digests need nothing n
 
 The root's limit had grown with the team to 500,000 messages, and is 100,000 again. A head takes 200,000. A raid of 500,000 is too large for that, and stays on the seats.
 
+With the limits lowered so that three heads finished every search, 18 real nodes on one machine gave the right counts and groups twice, once with a node frozen.
+In 24 fresh training scenes with 453 groups, central runs before and after all these changes gave the same groups and rejections.
+
 | Option | Outcome |
 |---|---|
 | The heads also finish a steady refresh | The path fell from 0.89 to 0.74 s, for nine more hops. A real hop costs 20 to 60 ms. |
