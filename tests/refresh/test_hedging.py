@@ -364,6 +364,14 @@ def test_nodes_that_are_short_do_no_spare_work_but_still_replace_a_dead_one(want
     assert {each.host for each in cluster.called_in} == {"n0"} if want == "CPU on the mates" else took_s > 6 * CALM_S
 
 
+@pytest.mark.parametrize("from_s", [0, 1.6])
+def test_a_large_refresh_keeps_its_spares_although_every_node_sheds_work(from_s):
+    cluster = Cluster(40)
+    cluster.pace["n4"] = 30
+    cluster.loop.after(from_s, cluster.shedding.update, cluster.names)
+    assert cluster.play(cluster.timed) < 3 * CALM_S and cluster.attempts == 1
+
+
 def test_a_seat_whose_mates_were_short_of_cpu_gets_another_later_but_not_one_at_each_poll():
     cluster = Cluster(20)
     cluster.pace["n4"], cluster.shedding = 100, set(cluster.names[1:])

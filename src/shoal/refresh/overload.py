@@ -22,6 +22,7 @@ from shoal.windows.load import NodeLoad
 
 CHECK_EVERY_S, RECENT_CHECKS = 0.45, 5  # their median counts, so that one pause is no shortage
 MOST_OVERSLEEP_S = 0.01
+OUTRANKED_TIMES = 8  # as late, a loop may run beside a seat that outranks it, with no shortage
 LIMITS_ALLOW_FOR_S, MOST_SLOWNESS = 0.025, 6.0  # the first is a loop's lateness, past which limits grow in proportion
 LEAST_LATE_S = 10.0
 HOLD_S = 10.0
@@ -38,6 +39,7 @@ class Overload:
         self, calendar: Calendar, load: NodeLoad, overdue_s: Callable[[], float], newest_overdue_s: Callable[[], float]
     ) -> None:
         self.on_shedding: Callable[[bool], None] = lambda _: None
+        self.is_outranked: Callable[[], bool] = bool
         self._calendar, self._load, self._overdue_s = calendar, load, overdue_s
         self._newest_overdue_s = newest_overdue_s
         self._behind_at = self._short_at = -math.inf
@@ -73,12 +75,14 @@ class Overload:
 
     async def _watch(self) -> None:
         loop, load, overslept_s = asyncio.get_running_loop(), self._load, deque([0.0] * RECENT_CHECKS, RECENT_CHECKS)
+        unexcused_s = overslept_s.copy()
         while True:
             due = loop.time() + CHECK_EVERY_S
             await asyncio.sleep(CHECK_EVERY_S)
             overslept_s.append(loop.time() - due)
-            late_s = statistics.median(overslept_s)
-            load.slowness = min(max(late_s / LIMITS_ALLOW_FOR_S, 1.0), MOST_SLOWNESS)
+            unexcused_s.append(overslept_s[-1] / (OUTRANKED_TIMES if self.is_outranked() else 1))
+            late_s = statistics.median(unexcused_s)
+            load.slowness = min(max(statistics.median(overslept_s) / LIMITS_ALLOW_FOR_S, 1.0), MOST_SLOWNESS)
             load.is_short_of_cpu, load.awaits_result = late_s > MOST_OVERSLEEP_S, self._newest_overdue_s() > 0
             late_after_s = _late_after_s(self._calendar.page.timing.every_s)
             load.holds_up_result = load.is_short_of_cpu and self._newest_overdue_s() > late_after_s

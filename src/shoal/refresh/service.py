@@ -175,6 +175,7 @@ class Refresher(Results):
             return keeper.load.is_shedding
 
         self.mail = worker.mail
+        self.overload.is_outranked = lambda: keeper.load.is_refreshing and self.mail.courier is not None
         hosting = Hosting(name, network, worker.run, worker.mail.route, is_shedding)
         self.handlers |= hosting.handlers
         planner.slow_nodes, planner.quick_nodes = lambda: hosting.slow, lambda: hosting.quick

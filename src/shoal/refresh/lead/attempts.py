@@ -216,7 +216,7 @@ class _Attempt:
         job, left_s = self.plan.job, patience_s
         while left_s > 0:
             pause_s = min(max(POLL_EVERY_S, self._poll().age_s / POLLS_AN_AGE), SLOWEST_POLL_S)
-            pause_s = SLOWEST_POLL_S if self._hosting.is_shedding() else pause_s  # it calls in no spare then
+            pause_s = SLOWEST_POLL_S if self._is_shedding else pause_s  # it calls in no spare then
             pause_s += 2 * self._liveness.travel_s() + POLL_S_A_NODE * len(self._polled)
             self._poller.poll(self._poll(), self._state.lineup, self._groups())
             self._ask_roots()
@@ -243,6 +243,10 @@ class _Attempt:
         late = holding_up(self._state.lineup, self._event())
         return Abandon(Failure("error", f"the analysis did not end within {patience_s:.0f} s"), self._name, late, 1)
 
+    @property
+    def _is_shedding(self) -> bool:
+        return self._hosting.is_shedding() and not self.plan.outlasts_shedding
+
     def _poll(self) -> Poll:
         return Poll(self.plan.attempt, self._state.lineup.revision, self._now() - self._began)
 
@@ -251,7 +255,7 @@ class _Attempt:
         away = set(self._calendar.page.away) - {self._name}
         kinds = {lineup.plan.job.kind for lineup, _ in self._hosting.under_way()}
         gives_way = self.plan.job.kind != "refresh" and "refresh" in kinds
-        return Polled(self._poll().age_s, reports, away, self._hosting.is_shedding(), gives_way)
+        return Polled(self._poll().age_s, reports, away, self._is_shedding, gives_way)
 
     def _groups(self) -> list[list[str]]:
         """The grid's columns, so that the polls keep to links that are open. A slow node polls no others.

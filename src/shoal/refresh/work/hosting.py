@@ -138,7 +138,7 @@ class Hosting:
             self._route(poll.attempt, lineup.replicas)
             self._start_and_stop(job)
         job.polled_at = now
-        for each in job.running.values() if self.is_shedding() else ():
+        for each in job.running.values() if self.is_shedding() and not job.lineup.plan.outlasts_shedding else ():
             if each.is_spare and not each.result.done():
                 each.stop(Failure("declined", "it is short of CPU"))
         return job

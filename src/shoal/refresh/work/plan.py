@@ -18,6 +18,7 @@ from shoal.windows.settings import Settings, Window
 
 JobKind = Literal["refresh", "reissue", "query", "long", "early"]
 """An early pass is one node's work on what there is so far of a range, which it keeps. It has no result."""
+LARGE_TEAM = 32  # seats, among which a few more replicas cost little
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -101,6 +102,11 @@ class Plan(msgspec.Struct, frozen=True):
 
     def settings_for_seats(self, own: Settings) -> Settings:
         return own if self.is_upgrading in (None, own.is_upgrading) else replace(own, is_upgrading=self.is_upgrading)
+
+    @property
+    def outlasts_shedding(self) -> bool:
+        """Whether nodes that shed work still run its spares. Without those, all the others would idle behind a few."""
+        return self.job.kind == "refresh" and len(self.hosts) >= LARGE_TEAM
 
     def displaces(self, other: "Plan") -> bool:
         """Whether a seat in the other must end once its node has a seat in this."""

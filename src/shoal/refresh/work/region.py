@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from shoal.collectives.star import Star, reducers_for
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.refresh.work.cores import cores_for, own_cores
-from shoal.refresh.work.plan import Job, Plan, best_mate
+from shoal.refresh.work.plan import LARGE_TEAM, Job, Plan, best_mate
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.threads import use_cores
@@ -37,7 +37,6 @@ ALL_REDUCE_FROM = 50_000  # at 120,000, a reducer for two seats cost more than s
 RELIEVE_FROM, REDUCING_SHARE = 64, 0.82  # in a refresh of so many such seats, the rest are there for the slow ones
 RELIEVED_PACE, PARTNERED_PACE = 1.2, 2.0  # a mate has two seats, so it overtakes only a node that is twice as slow
 DUTY_LANES = 8  # the first lanes' crews also keep the groups, erasures and some watermarks, so they add up no sums
-LARGE_TEAM = 32  # seats, among which two more replicas cost little
 MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
 MEMORY_A_SEAT, MOST_SEATS = 128 << 20, 8  # whatever its records
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory

@@ -22,7 +22,7 @@ from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
 from shoal.refresh.work.hosting import Running
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
-from shoal.refresh.work.plan import JobKind, Plan
+from shoal.refresh.work.plan import LARGE_TEAM, JobKind, Plan
 from shoal.refresh.work.precedence import (
     GIVE_WAY,
     MOST_RECORDS_AHEAD,
@@ -34,7 +34,7 @@ from shoal.refresh.work.precedence import (
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
-from shoal.refresh.work.region import LARGE_TEAM, records_since
+from shoal.refresh.work.region import records_since
 from shoal.refresh.work.residences import BYTES_A_RECORD, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
