@@ -11,6 +11,7 @@ import pytest
 
 from shoal.arrays.keyed_counts import Counts
 from shoal.collectives import codec
+from shoal.collectives.notices import KeyLayout
 from shoal.detector.chance import largest_means
 from shoal.detector.confirm.match import ID_BITS, LONGEST_ODDS, Matcher, id_of
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
@@ -194,8 +195,9 @@ def check_counts(rng):
     topics = {(key >> bits, bits) for key in whole.keys.tolist() for bits in (wide, narrow)}
     each = [(key, wide if key % 2**wide < 5120 else narrow) for key in sorted(keys.tolist())]
     wanted = np.array([key for key, bits in each if (key >> bits, bits) in topics], np.uint64)
-    assert merging.concerning(np.sort(keys), whole.keys, wide, narrow, 5120) == wanted.tobytes()
-    merging.concerning(keys, rng.permutation(whole.keys), wide, narrow, 5120)
+    layout = KeyLayout(wide, wide - narrow, 5120 >> narrow)
+    assert layout.notices(whole.keys, *layout.concerning(np.sort(keys), whole.keys)).tolist() == wanted.tolist()
+    layout.concerning(keys, rng.permutation(whole.keys))
 
 
 def check_spans(rng):

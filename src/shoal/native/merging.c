@@ -158,25 +158,24 @@ HOT static PyObject *count(PyObject *module, PyObject *args) {
 
 /* The topics of sorted notices are in order too, since a wide one's notices come before those of its narrow ones. */
 HOT static PyObject *concerning(PyObject *module, PyObject *args) {
-    Py_buffer b[2];
+    Py_buffer b[4];
     unsigned char wide_bits, narrow_bits;
     unsigned long long least_narrow;
-    if (!PyArg_ParseTuple(args, "y*y*bbK", b, b + 1, &wide_bits, &narrow_bits, &least_narrow)) return NULL;
-    const uint64_t *notices = b[0].buf, *key = b[1].buf, *end = key + ITEMS(b[1], uint64_t);
+    if (!PyArg_ParseTuple(args, "y*y*bbKw*w*", b, b + 1, &wide_bits, &narrow_bits, &least_narrow, b + 2, b + 3)) return NULL;
+    if (b[2].len != b[0].len || b[3].len != b[0].len) return released(b, 4, NULL, "each notice needs room");
+    const uint64_t *notices = b[0].buf, *keys = b[1].buf, *key = keys, *end = key + ITEMS(b[1], uint64_t);
     uint64_t wide = UINT64_MAX << (wide_bits & 63), narrow = UINT64_MAX << (narrow_bits & 63);
-    uint64_t *restrict heard = PyMem_Malloc(b[0].len + 1);
-    if (!heard) return released(b, 2, PyErr_NoMemory(), NULL);
+    uint64_t *restrict places = b[2].buf, *restrict rests = b[3].buf;
     size_t found = 0;
     for (size_t at = 0; at < ITEMS(b[0], uint64_t); at++) {
-        uint64_t mask = (notices[at] & ~wide) < least_narrow ? wide : narrow, topic = notices[at] & mask;
+        uint64_t is_wide = (notices[at] & ~wide) < least_narrow, mask = is_wide ? wide : narrow, topic = notices[at] & mask;
         for (size_t below = STRIDE; below == STRIDE && end - key >= STRIDE; key += below) below = how_many_below(key, topic);
         while (key < end && *key < topic) key++;
         if (key == end) break;
-        heard[found] = notices[at], found += (*key & mask) == topic;
+        places[found] = key - keys, rests[found] = notices[at] - topic + (-narrow & -is_wide);
+        found += (*key & mask) == topic;
     }
-    PyObject *result = PyBytes_FromStringAndSize((char *)heard, found * sizeof *heard);
-    PyMem_Free(heard);
-    return released(b, 2, result, NULL);
+    return released(b, 4, PyLong_FromSize_t(found), NULL);
 }
 
 MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add), FUNCTION(plus), FUNCTION(count), FUNCTION(concerning))

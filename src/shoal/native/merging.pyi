@@ -15,8 +15,12 @@ def plus(left: Array, left_counts: Array, right: Array, right_counts: Array, key
 def count(keys: Array, counts: Array, /) -> int:
     """Moves the distinct ones of some sorted uint64 to the front, and counts each. Returns how many they are."""
 
-def concerning(notices: Array, keys: Array, wide_bits: int, narrow_bits: int, least_narrow: int, /) -> bytes:
-    """Those of the sorted notices that differ from one of the sorted keys only in their lowest `narrow_bits`.
+def concerning(
+    notices: Array, keys: Array, wide_bits: int, narrow_bits: int, least_narrow: int, places: Array, rests: Array, /
+) -> int:
+    """How many of the sorted notices differ from one of the sorted keys only in their lowest `narrow_bits`.
 
-    For a notice whose lowest `wide_bits` are below `least_narrow`, all of those may differ.
+    For a notice whose lowest `wide_bits` are below `least_narrow`, all of those may differ, and it is wide.
+    For each, the 64-bit `places` get that of such a key, and `rests` its bits that may differ. A wide one's rest has
+    `1 << narrow_bits` added.
     """
