@@ -35,6 +35,22 @@ def test_a_sum_reaches_every_seat_from_any_root(size):
         assert all(answer.tolist() == [size, sum(range(size))] for answer in answers)
 
 
+@pytest.mark.parametrize(("size", "cores"), [(50, 1), (60, 2)])
+def test_a_light_sum_has_the_same_answers_from_fewer_owners(size, cores, monkeypatch):
+    def work(team):
+        def asked(is_light):
+            owned = []
+            ask = Ask.scrambled(*zipf_keys(team.seat), lambda _, totals: owned.append(True) or totals)
+            return team.ask(ask, is_light=is_light)[0].tolist(), bool(owned)
+
+        return *asked(False), *asked(True)
+
+    monkeypatch.setattr("shoal.collectives.team.MOST_LIGHT_REDUCERS", 15)
+    usual, owners, light, light_owners = zip(*run_team(size, work, cores=cores), strict=True)
+    assert light == usual
+    assert 0 < sum(light_owners) <= 15 * cores < sum(owners)
+
+
 @pytest.mark.parametrize("size", SIZES)
 def test_a_seat_works_once_while_it_waits_and_never_afterwards(size):
     def work(team):

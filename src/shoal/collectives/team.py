@@ -28,6 +28,8 @@ DIRECT_FROM_KEYS = 10_000
 """With this many keys from each seat to each reducer, merging them in a row costs more than the payloads it saves."""
 MOST_SHARES = 128
 """Each further share thins the work of finishing a sum, but gives every seat one more answer to open."""
+MOST_LIGHT_REDUCERS = 100
+"""With fewer, the merging of a light sum would take each of them longer than its payloads do."""
 MOST_UNMERGED_BYTES = 16 << 20
 """Arrays are merged as soon as so many wait, so that the root's memory does not grow with its number of children."""
 
@@ -214,16 +216,22 @@ class Team:
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
 
-    def ask(self, *asks: KeyedRequest, in_all: float = 0) -> list[Array]:
+    def ask(self, *asks: KeyedRequest, in_all: float = 0, is_light: bool = False) -> list[Array]:
         """The results of several keyed sums, for the hops and payloads of one. An owner answers them in turn.
 
         `in_all` is about how many keys the seats hold between them, and must be the same on each.
+        A sum that `is_light` costs more in payloads than in bytes, so only a large team's quickest reducers own it.
         """
         if self.passenger and (ride := self.passenger.boarding(Asks)):
-            results = self.ask(*asks, *ride.requests, in_all=in_all)
+            results = self.ask(*asks, *ride.requests, in_all=in_all, is_light=is_light)
             self.passenger.deliver(results[len(asks) :])
             return results[: len(asks)]
-        return self._hops.keyed(asks, is_direct=in_all >= DIRECT_FROM_KEYS * len(self._star.homes) * self._hops.owners)
+        hops = self._light if is_light else self._hops
+        return hops.keyed(asks, is_direct=in_all >= DIRECT_FROM_KEYS * len(self._star.homes) * hops.owners)
+
+    @functools.cached_property
+    def _light(self) -> AllToAll:
+        return AllToAll(self._wire, self._star.narrowed(max(MOST_LIGHT_REDUCERS // len(self._star.rows), 1)))
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
         """Hand each list to its seat, and return the items handed to us, in the order of their senders."""

@@ -99,6 +99,7 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     weighed, accompanied = team.ask(
         Ask.scrambled(word[spells] << np.uint64(BIN_BITS) | bin_[spells], values, partial(_weigh, floors), BIN_BITS),
         in_company(word, user, entries.timed, entries.weight),
+        is_light=True,
     )
     cell_total, promise = (np.repeat(column, np.diff(spells, append=len(word))) for column in weighed.T)
     at = np.flatnonzero(promise + accompanied >= _ALONE)
