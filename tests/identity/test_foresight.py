@@ -1,8 +1,11 @@
 """A seat counts while it waits for the team's word. That changes no count, whatever the word turns out to be."""
 
+import numpy as np
 import pytest
 
-from shoal.identity import doubtful
+from shoal.identity import doubtful, measuring
+from shoal.identity.clocks import WrongClock
+from shoal.identity.votes import Votes
 from tests.identity.network import drawn
 from tests.identity.scenes import HORIZON_S, Saved, listed
 from tests.support.scripted import START
@@ -49,3 +52,13 @@ def test_copies_from_another_seat_meet_those_that_a_seat_has_taken_early(under_o
     assert taken == [parts]
     assert shown(early) == shown(saved.count(*given, foresee=None))
     assert [(id_, person) for id_, _, _, person in listed(early)] == [("1", "ann"), ("2", "ann"), ("3", "bob")]
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+def test_whether_readings_are_shared_does_not_depend_on_the_parts_that_they_came_in(parts, monkeypatch):
+    monkeypatch.setattr(measuring, "MOST_SHARED", 3)
+    readings = measuring.ClockReadings(measuring.Measuring(0, 900, 150, 900))
+    message, mark, ts = np.repeat([0, 1], 2), np.tile(np.array([1, 2], np.uint32), 2), np.array([10.0, 40, 20, 50])
+    for part in range(parts):
+        readings.add(Votes(message, mark, ts, message).only(message % parts == part))
+    assert readings.shared((WrongClock("slow", -30, -30),)).close.times.tolist() == [2, 2]

@@ -178,12 +178,14 @@ class ClockReadings:
         return self._parts[0]
 
     def shared(self, stored: Clocks) -> SharedReadings | None:
-        """All that the team needs of this seat's, if a wrong clock is expected and its close votes are few."""
-        is_expected = any(self.measuring.start < each.holds_until for each in stored)
-        size = len(self.relays) + sum(len(each.ts) for each in self._close)
-        if not (self.measuring.adopts and is_expected and size <= MOST_SHARED):
+        """All that the team needs of this seat's, if a wrong clock is expected and its close votes are few.
+
+        Those are counted once they are joined, since replicas may have taken them in different parts.
+        """
+        if not (self.measuring.adopts and any(self.measuring.start < each.holds_until for each in stored)):
             return None
-        return self.whole()
+        whole = self.whole()
+        return whole if len(whole.relays) + len(whole.close.ts) <= MOST_SHARED else None
 
     def whole(self) -> SharedReadings:
         return SharedReadings(self._settled.columns, sorted(self.relays), AlikeVotes.joined(self._close))
