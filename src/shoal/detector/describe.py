@@ -26,7 +26,10 @@ from shoal.detector.timing.shape import shown_pattern
 
 
 class _Part(NamedTuple):
-    """What some seats can name of one candidate. Only a rejection has `reasons`, from where it was judged."""
+    """What some seats can name of one candidate. Only a rejection has `reasons`, from where it was judged.
+
+    Each merge sorts the `members`, so that the root has only a few runs of a great raid's to join.
+    """
 
     members: list[str]
     words: Spellings
@@ -43,14 +46,15 @@ def describe(
 ) -> tuple[dict[int, Group], list[Rejected]] | None:
     """Groups strongest first, by their places in `found`, and rejections in their order. None except on the root."""
     counts = [_counts(index, one) for one in found]
-    each = (_part(index, one, at >= len(found), team.is_root) for at, one in enumerate(found + rejected))
+    each = (_part(index, one, at >= len(found)) for at, one in enumerate(found + rejected))
     own = {at: part for at, part in enumerate(each) if part}
     if (whole := team.collect((np.concatenate([np.zeros(0, np.int64), *counts]), own), _merged)) is None:
         return None
     counts, parts = np.split(whole[0], np.cumsum([len(one) for one in counts], dtype=int)), whole[1]
     named = ((at, one, parts[at]) for at, one in enumerate(found) if at in parts)
     groups = {at: _group(index, one, part, counts[at]) for at, one, part in named if _is_enough(one, part)}
-    campaigns = [set(group.members) for group in groups.values() if group.probability is not None]
+    judged = [group for group in groups.values() if group.probability is not None]
+    campaigns = [set(group.members) for group in judged] if len(judged) < len(groups) else []
     kept = [at for at, group in groups.items() if group.probability is not None or not _is_one_of(group, campaigns)]
     kept.sort(key=lambda at: (-groups[at].score, groups[at].members))
     rejections = [_rejection(one, parts[at]) for at, one in enumerate(rejected, len(found)) if at in parts]
@@ -67,11 +71,11 @@ def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
     return any(len(people & members) > SAME_GROUP * len(people) for members in campaigns)
 
 
-def _part(index: Index, found: Found, is_rejected: bool, is_root: bool) -> _Part | None:
+def _part(index: Index, found: Found, is_rejected: bool) -> _Part | None:
     verdict, acts, reasons = found.verdict, found.acts, list[str]()
     if is_rejected and len(verdict.features):
         reasons = judge().reasons(verdict.features, reported=False)
-    elif is_rejected and is_root:
+    elif is_rejected:
         reasons = list(found.reasons)
     if not (len(acts) or reasons):
         return None
@@ -117,7 +121,7 @@ def _merged(seats: list[_Parts]) -> _Parts:
     def joined(parts: list[_Part]) -> _Part:
         members, words, rooms, reasons = zip(*parts, strict=True)
         named = {shown: text for some in rooms for shown, text in some.items()}
-        return _Part(list(chain(*members)), merged_spellings(words), named, max(reasons))
+        return _Part(sorted(chain(*members)), merged_spellings(words), named, max(reasons))
 
     each = defaultdict[int, list[_Part]](list)
     for at, part in chain.from_iterable(parts.items() for _, parts in seats):
@@ -129,7 +133,7 @@ def _group(index: Index, found: Found, part: _Part, counts: Array) -> Group:
     acts_by_bin, said = np.split(counts, [len(index.bins)])
     rates, timeline = rates_of(said.reshape(2, -1), shown_spellings(part.words)), _timeline(index, acts_by_bin)
     return Group(
-        members=sorted(part.members),
+        members=part.members,
         keywords=[rate.keyword for rate in rates],
         rooms=[text for _, text in sorted(part.rooms.items())],
         score=found.verdict.score,

@@ -23,11 +23,11 @@ from shoal.refresh.work.hosting import Running
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import JobKind, Plan
-from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_FOR_A_MATE, Precedence
+from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_BESIDE_A_COURIER, NICENESS_FOR_A_MATE, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
-from shoal.refresh.work.region import records_since
+from shoal.refresh.work.region import LARGE_TEAM, records_since
 from shoal.refresh.work.residences import BYTES_A_RECORD, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
@@ -132,7 +132,7 @@ class Worker:
         if self._churn.is_stopping:
             raise RetryLater(f"{self._name} is stopping")
         for host in plan.peers_of(number):  # a link to another region takes most of a second to open
-            self._network.sound(host)
+            self.mail.sound(host, plan.job.kind)
         finishing = self._churn.before_stopping() if plan.job.is_of_a_period else nullcontext()
         gives_way = plan.job.kind in GIVE_WAY
         mail = self.mail.open(plan, running.replica, running.replicas(), gives_way)
@@ -141,8 +141,8 @@ class Worker:
             running.worked_s, running.step = seat.clock.worked_s, lambda: min(box.step for box in boxes.values())
             holds = [spawn(self._give_way(plan.job.kind, box)) for box in boxes.values() if gives_way]
             try:
-                running.result.set_result(await first_value(self._fill(seat), self._displaced(plan)))
-                await self._displaced(plan)
+                running.result.set_result(await first_value(self._fill(seat), self._ousted(running)))
+                await self._ousted(running)
             finally:
                 for hold in holds:
                     hold.cancel()
@@ -150,7 +150,8 @@ class Worker:
     async def _give_way(self, kind: JobKind, box: Box) -> None:
         """One step of a query can take many seconds. A reissue's are short, and a resident must be able to stop."""
         if kind == "reissue":
-            await self._precedence.give_way(box.hold, self._calendar.page.timing.every_s)
+            is_large = len(self._calendar.urls) >= LARGE_TEAM
+            await self._precedence.give_way(box.hold, self._calendar.page.timing.every_s, is_large)
         elif kind == "query":
             await self._precedence.give_way(box.pause)
         else:
@@ -166,8 +167,9 @@ class Worker:
         running = Running(plan, replicas[0], lambda: replicas, is_spare)
         await first_done(self.run(running), asyncio.shield(running.result))
 
-    async def _displaced(self, plan: Plan) -> NoReturn:
-        await self._precedence.until_displaced(plan)
+    async def _ousted(self, running: Running) -> NoReturn:
+        plan = running.plan
+        await first_value(self._precedence.until_displaced(plan), self.mail.until_lost(plan.attempt, running.replica))
         raise RetryLater("a later job has displaced it")
 
     async def _fill(self, seat: _Seat) -> Result | None:
@@ -197,8 +199,8 @@ class Worker:
         for_children = await pickled_once(readings)
 
         async def run(member: int, resident: Resident | None) -> Result | None:
-            erased = calendar.erased.after(job.scope.start)
-            work = partial(sit, plan, member, calendar.settings, erased, for_children, reading_s, bool(resident))
+            erased, settings = calendar.erased.after(job.scope.start), plan.settings_for_seats(calendar.settings)
+            work = partial(sit, plan, member, settings, erased, for_children, reading_s, bool(resident))
             return await self._in_child(work, seat, member, resident)
 
         async def confirm() -> None:
@@ -232,7 +234,7 @@ class Worker:
 
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(question.start)
-            work = partial(sit_in_query, plan, member, calendar.settings, erased)
+            work = partial(sit_in_query, plan, member, plan.settings_for_seats(calendar.settings), erased)
             if is_long:
                 room = min(LEAST_LONG_BYTES + self._budget.room_for(Rank.LONG_PASS), memory_limit() // 2)
                 room = max(room // plan.hosts.count(self._name), LEAST_LONG_BYTES)
@@ -259,7 +261,8 @@ class Worker:
         job, correspondent = seat.plan.job, self.mail.correspondent(seat.boxes[member])
         correspondent = correspondent._replace(on_clock=seat.clock.processes.append)
         timed = partial(timeline.recorded, job.kind, job.question.end, seat.plan.attempt, member, work)
-        return await self._pool.converse(timed, correspondent, seat.niceness, resident)
+        niceness = seat.niceness + NICENESS_BESIDE_A_COURIER * seat.boxes[member].has_courier
+        return await self._pool.converse(timed, correspondent, niceness, resident)
 
     async def _read(self, seat: _Seat, sizes: list[int]) -> list[SeatReading]:
         """A refresh may come to wait for a table that an early pass has asked for, so those have its priority."""
