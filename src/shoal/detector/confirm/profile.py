@@ -13,6 +13,7 @@ from shoal.detector.chance import sigmas
 from shoal.detector.confirm.signature import ANY_TALK
 from shoal.detector.confirm.tally import FEW_LINES, Tally
 from shoal.detector.everyday import is_everyday
+from shoal.detector.index.bins import FINEST_S
 from shoal.detector.index.tokens import Index, is_address
 
 FEWEST_MEMBERS = 5
@@ -46,6 +47,10 @@ RARE = 1e-3
 
 STOCK_WORDS = 6.5
 """Several people seldom think of the same longer sentence."""
+FIRST_SECONDS = 15
+"""A crowd takes longer than this to react, so more of its wave shows that it is no flood."""
+TYPED_LINES = 3
+"""People who write their own sentences do not keep up more than so many in half a minute."""
 
 _COMMONEST = 0.95
 _NEARLY_ALL = 0.9
@@ -142,6 +147,31 @@ class Profile:
             return False
         is_stock_phrase = self.length < STOCK_WORDS and is_everyday(self.words).all()
         return bool(is_stock_phrase or (self.brief and self.own_words < min(PHRASE, self.length / 2)))
+
+    @property
+    def has_just_begun(self) -> bool:
+        """Whether people have each said a name once, in sentences of their own, and only in the range's last seconds.
+
+        They seem to start together just because the range has no more of them. The first seconds of news look so.
+        """
+        tally = self.tally
+        is_cut_short = tally.acts_by_bin[-1] and np.ptp(tally.arrivals) <= FIRST_SECONDS * 1000
+        is_once = _NEARLY_ALL * tally.sums.acts <= self.size
+        is_a_name = self.own_words < min(PHRASE, self.length / 2) and not is_address(self.words).any()
+        return bool(is_cut_short and is_once and is_a_name)
+
+    @property
+    def is_talk_with_one(self) -> bool:
+        """Whether the members share only the name of somebody whom they address, as people do who ask one helper.
+
+        Each keeps to a room, and writes new sentences of ordinary words at a person's pace, in no common waves.
+        """
+        tally, sums, others = self.tally, self.tally.sums, np.sort(self.inside)[:-1]
+        if not tally.addressee or others.max(initial=0) >= 0.5 or others.sum() >= ALONE or self.has_script:
+            return False
+        are_own = len(tally.texts.text) >= MOST * sums.sampled_acts and 2 * sums.sampled_one_offs < sums.sampled_tokens
+        is_typed = sums.acts <= TYPED_LINES * tally.by_bin.sum() * max(self.index.bins.length_s / FINEST_S, 1)
+        return bool(are_own and is_typed and sums.visits < ALONE * self.size and not self.recurs)
 
     @property
     def most_talk(self) -> int:
