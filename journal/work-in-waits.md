@@ -35,7 +35,7 @@ These four do not show in that replay.
 
 | Change | Its own gain |
 |---|---|
-| No seat gives its word while many walks are expected | A tenth of the seats had no second link to follow, read their clocks, were sent more rows and read them again. That is the second row of the first table. If hundreds of renames all have one link, it now costs a round. |
+| No seat gives its word in the second round, if hundreds of walks set out in the first | A tenth of the seats had no second link to follow, read their clocks, were sent more rows and read them again. That is the second row of the first table. If hundreds of renames all have one link, it now costs a round. |
 | Twenty seats gather the relays that were heard, and a note is encoded once for all its targets | Among 400 seats in one process, 8,000 parcels in place of 160,000. A head's CPU in the first round's last two hops fell from 17 to 9 ms. With the votes counted there, the last hop has 0.9 MB in place of 13. |
 | A notice travels as a place among the keys that its seat sent | It takes 12 bits in place of 36. At 72 seats the screen has 161 MB in place of 181, for the same CPU. At 400, notices had been 209 MB. |
 | At most 100 reducers own the scale's sums | With 16 rows of 16, that is 7,600 payloads in place of 20,000, by count. Each of the 96 merges nearly three times as much. Its effect on the lag was not measured. |
@@ -59,6 +59,7 @@ Where both sides of a split are large, or every message has few relays, a seat g
 
 | Idea | Finding |
 |---|---|
+| No word in any round in which many walks are expected, by the share that went on in the last | On 400 machines it guessed third links where there were none, and added an empty round of about 50 ms. |
 | The word on clocks rides with the index | It saves three short hops, which now hide the counting anyway. A seat cannot know that the walks are over without that round, and each wrong guess would repeat the index. |
 | Each table keeps its majorities | A slow clock's copy is in another window, so most disputed messages span two tables. |
 | Cells give their rooms by rank | By estimate it saves a fifth of their bytes, which is worth about what it costs to translate them at both ends. |

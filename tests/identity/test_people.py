@@ -459,13 +459,16 @@ def test_names_and_clocks_take_one_round_more_than_the_longest_chain(links, monk
 
 
 @pytest.mark.parametrize(("links", "rounds"), [(1, 3), (2, 3), (3, 4)])
-def test_no_seat_gives_its_word_while_many_walks_are_expected(links, rounds, monkeypatch):
+@pytest.mark.parametrize("renames", [1, 2])
+def test_no_seat_gives_its_word_just_after_many_walks_have_set_out(links, rounds, renames, monkeypatch):
     exchanges, exchange, words = [], AllToAll.exchange, []
     monkeypatch.setattr(AllToAll, "exchange", lambda hops, *a: exchanges.append(hops._wire.seat) or exchange(hops, *a))
     monkeypatch.setattr("shoal.identity.people._all_claims", lambda p: words.append(len(exchanges)) or _all_claims(p))
     guests = [Alias(f"guest{n}", 100.0, f"user{n}") for n in range(2 * chains.MANY_WALKS)]
     aliases = guests + [Alias(f"n{i + 1}", 100.0, f"n{i}") for i in range(links)]
-    found = rows(count([said(f"n{links}"), *(said(each.user) for each in guests)], aliases, seats=5))
+    aliases += [Alias(f"{each.user}_", 100.0, each.user) for each in guests]
+    speakers = [f"n{links}", *(each.user + "_" * (renames - 1) for each in guests)]
+    found = rows(count(list(map(said, speakers)), aliases, seats=5))
     assert [row[0] for row in found] == sorted(["n0", *(each.same_as for each in guests)])
     assert exchanges.count(0) == rounds
     assert min(words) >= 2 * 5, "a seat gave its word in the second round"

@@ -111,9 +111,9 @@ class Walks:
         """A collective operation, which returns the team's `last` word.
 
         A seat with no walk left gives its word in each round. So when all have given theirs, nothing is under way.
-        None does while many walks are expected, by the share of them that went on in the round before.
+        None does in the round after many walks have set out.
         """
-        chains, team, spent, expected, left = self._chains, self._team, 0.0, 0, 0
+        chains, team, spent, left = self._chains, self._team, 0.0, 0
         exchange = last.exchange if last else team.exchange_and_agree
 
         def merge(parts: list[Any]) -> tuple[Array, list[Any]]:
@@ -122,7 +122,7 @@ class Walks:
 
         for rounds in count(1):
             spent += ROUND_COST * team.size**1.5
-            may_be_last, before = not (self._walks or self._awaited) and expected < MANY_WALKS, left
+            may_be_last = not (self._walks or self._awaited or (rounds == 2 and left >= MANY_WALKS))
             would_walk_on = rounds < LEAST_ROUNDS or spent <= chains.size * team.size
             counts = np.array([sum(not walk.is_over for walk in self._walks), would_walk_on, chains.is_void])
             own = counts, [last.say()] if last and may_be_last else []
@@ -130,7 +130,7 @@ class Walks:
             if voids:
                 raise VoidChains
             self._take(msgspec.convert(arrived, list[_Walk]))
-            spent, expected = spent + WALK_COST * left, left * left // max(before, left, 1)
+            spent += WALK_COST * left
             is_jumping = left and not walkers
             self._jump() if is_jumping else self._step()
             if word or (not last and (not left or (is_jumping and not self._pack))):
