@@ -40,6 +40,9 @@ These four do not show in that replay.
 | A notice travels as a place among the keys that its seat sent | It takes 12 bits in place of 36. At 72 seats the screen has 161 MB in place of 181, for the same CPU. At 400, notices had been 209 MB. |
 | At most 100 reducers own the scale's sums | With 16 rows of 16, that is 7,600 payloads in place of 20,000, by count. Each of the 96 merges nearly three times as much. Its effect on the lag was not measured. |
 
+On 400 other machines, with the day's other changes but without the last two rows, the path up to the index's first payload had 200 ms of CPU and 355 without a core. It had been 427 and 908.
+That is three refreshes against five, on busier hosts, and the seats had a higher priority than before, so only the CPU is a fair comparison. The largest part left is a head's own early count, which it makes before it passes the word on.
+
 ## Why it is still exact
 
 `Team.meanwhile` runs local work when a seat first waits for another machine. Nothing that is sent may depend on whether that ran, since a cold mate does none of it.
