@@ -32,6 +32,7 @@ No single addition had made searches slow. With 30 s windows, a lane has five ti
 | Evidence asks a mate only when a lane is later than the others. | After 0.25 s it asked the mate, then the third, and then read the lane itself. Evidence took 2.4 s on the real machines, so one node read every member's lane. | In the simulator each lane is read once, and was read four times. |
 | Evidence filters late parts before it merges them. | A backlog leaves each slot in several windows. They were all merged and compressed for a few names. | From 680 to about 330 ms a node and call, in ranges with a backlog. |
 | A lane tells a query of rooms which relays it lacks. | It sent 12,000 records, one for each relay and slot, and each node on the way decoded 20 lanes' worth. | We reckon 200 kB a lane. Merging at the asked node went from 47 to 5 ms with three lanes. |
+| A query of rooms makes no table of joins for an object that has none. | That was half of a lane's time, with 364 objects. | From 134-165 ms to 55-84 ms, in three runs of each in turn. |
 | The nodes on the way drop a room's records that would be too many. | A room of seven times the limit sent the asked node 180 MB, to be thrown away. | By reasoning, it now gets at most 47 MB. |
 | The keeper of the findings is given longer in a large cluster. | After 2 s a reader asked the next keeper, and after 6 s itself. Each made a pass of its own. | Not measured. We found it by reading. |
 | [A mate with other late records answers no recount.](bugs/a-mate-failed-a-search.md) | It caused 6 of the 7 failed searches. | Those no longer fail in the simulator. |

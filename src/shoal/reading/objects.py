@@ -139,8 +139,8 @@ class SavedMessages:
 
     def in_rooms(self, rooms: Sequence[str]) -> Mask:
         wanted = stable_hashes(rooms)
-        column, own = self._opened.columns and self._opened.columns.room, np.isin(self._plain.room, wanted)
-        return np.append(own, np.isin(column.hashes, wanted)[column.entries]) if column else own
+        column, own = self._opened.columns and self._opened.columns.room, _are_among(self._plain.room, wanted)
+        return np.append(own, _are_among(column.hashes, wanted)[column.entries]) if column else own
 
     def _with_tag(self, tag: str) -> Mask:
         nick = self._opened.columns and self._opened.columns.nick
@@ -173,7 +173,9 @@ class SavedMessages:
         return dict(relays)
 
     def presences_in(self, rooms: Sequence[str]) -> bytes:
-        every = Presences.of([blobs.starting_with(self._opened.blob, PRESENCE_PREFIX)])
+        if not (blob := blobs.starting_with(self._opened.blob, PRESENCE_PREFIX)):
+            return b""
+        every = Presences.of([blob])
         return b"".join(every.records(np.flatnonzero(np.isin(every.room, stable_hashes(rooms)))))
 
     def hits(self, rows: Mask | None) -> Hits:
@@ -185,6 +187,11 @@ class SavedMessages:
         if (own := rows[: len(plain.id)]).any():
             found = blobs.starting_with(blob, STAMP_PREFIX) + blob_at([plain.store], plain.places[own])
         return columns.records(rows[len(plain.id) :], found) if columns else found
+
+
+def _are_among(hashes: Numbers, wanted: Numbers) -> Mask:
+    """Most reads want one, and numpy's way takes longer to set out than that takes."""
+    return np.asarray(hashes == wanted[0]) if len(wanted) == 1 else np.isin(hashes, wanted)
 
 
 def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
