@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
@@ -24,7 +24,7 @@ from shoal.windows.save.backlog import Collector, collecting_slot, may_be_put_of
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
-from shoal.windows.save.quota import accounts_of, exemptions_for, reason_for
+from shoal.windows.save.quota import accounts_of, exemption_keys, reason_for
 from shoal.windows.save.rerouting import Rerouting, Submit
 from shoal.windows.save.reserve import by_sender
 from shoal.windows.save.routing import Router
@@ -81,9 +81,10 @@ class Intake:
                 late += more_late
                 over |= still
         settings = self._calendar.settings
-        for row, limit in over.items():
-            reason = reason_for(limit, settings, settings.slot(parsed.ts.item(row)))
-            refused.append(RejectedLine(parsed.rows["line"].item(row), reason))
+        if over:
+            reason = cache(lambda limit, slot: reason_for(limit, settings, slot))
+            lines, slots = parsed.rows["line"].tolist(), parsed.spans(settings.window_s).tolist()
+            refused += (RejectedLine(lines[row], reason(limit, slots[row])) for row, limit in over.items())
         rejected = sorted([*parsed.rejected, *refused], key=lambda rejection: rejection.line)
         stripped = len(np.setdiff1d(parsed.stripped, [each.line for each in refused])) if len(parsed.stripped) else 0
         if len(parsed.rows) > len(over):
@@ -139,8 +140,9 @@ class Intake:
         if refused:
             accounts = accounts_of(parsed.name_hash, parsed.is_alias, slots).tolist()
             rows = [row for row, account in enumerate(accounts) if account in refused]
-            keys = map(exemptions_for, parsed.only(np.array(rows, np.intp)).as_saved())
-            over = {row: refused[accounts[row]] for row, [key] in zip(rows, keys, strict=True) if key not in refused}
+            keys, places = exemption_keys(parsed.only(np.array(rows, np.intp)).as_saved())
+            theirs = zip(rows, keys[np.argsort(places)].tolist(), strict=True)
+            over = {row: refused[accounts[row]] for row, key in theirs if key not in refused}
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
         return blobs.count(blob for at, blob in hands if at in late) if late else 0, over

@@ -20,10 +20,15 @@ Aliases stay in memory for their whole life, so a window may also take only half
 windows have left for them.
 """
 
+from collections.abc import Sequence
+from itertools import compress
+
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import is_in
+from shoal.native import blobs
 from shoal.native.accounts import Accounts
 from shoal.native.sightings import timeless
 from shoal.records.marks import unmarked
@@ -76,13 +81,20 @@ def accounts_of(
     return name_hashes + is_alias + slots.view(np.uint64) * _SLOT_MIXER
 
 
-def exemptions_for(record: bytes) -> list[int]:
-    """A key for each of its sightings. Listed among the refused accounts, it says that one is saved all the same."""
-    if not record.startswith(SIGHTED_PREFIX):
-        return [xxhash.xxh3_64_intdigest(unmarked(record))]
-    _, marks, times = Sightings.of_blob(record)
-    keys = mixed(mixed(times.view(np.uint64) + np.uint64(xxhash.xxh3_64_intdigest(timeless(record)))) + marks)
-    return list(keys.tolist())
+def exemption_keys(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
+    """A key for each sighting, with the place of its record.
+
+    Listed among the refused accounts, a key says that the sighting is saved all the same.
+    """
+    is_sighted = np.fromiter((each.startswith(SIGHTED_PREFIX) for each in records), np.bool_, len(records))
+    sighted, others = (list(compress(records, wanted.tolist())) for wanted in (is_sighted, ~is_sighted))
+    hashes, own = (
+        np.fromiter(map(xxhash.xxh3_64_intdigest, map(plain, some)), np.uint64, len(some))
+        for plain, some in ((timeless, sighted), (unmarked, others))
+    )
+    owner = (seen := Sightings.of(sighted)).owner
+    keys = mixed(mixed(seen.ts.view(np.uint64) + hashes[owner]) + seen.mark)
+    return np.append(keys, own), np.append(np.flatnonzero(is_sighted)[owner], np.flatnonzero(~is_sighted))
 
 
 class _Charged:
@@ -123,14 +135,17 @@ class Bill:
 def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: dict[int, Limit]) -> dict[int, Limit]:
     """For the records of refused accounts that were saved before, or are copies."""
 
-    def keys_in(blob: bytes) -> dict[int, Limit]:
+    def keys_in(blob: bytes) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
+        """Each with its account."""
         own = _Charged(blob, slot)
-        spans = zip(own.accounts.tolist(), own.rows[["start", "size"]].tolist(), strict=True)
-        theirs = ((account, blob[start : start + size]) for account, (start, size) in spans if account in refused)
-        return {key: refused[account] for account, record in theirs for key in exemptions_for(record)}
+        is_theirs = is_in(own.accounts, np.fromiter(refused, np.uint64, len(refused)))
+        keys, places = exemption_keys(blobs.split(joined(blob, own.rows[is_theirs])))
+        return keys, own.accounts[is_theirs][places]
 
-    gone = keys_in(fresh).keys() - keys_in(taken)
-    return {key: limit for key, limit in keys_in(offered).items() if key not in gone}
+    keys, accounts = keys_in(offered)
+    unsaved = keys if fresh == offered else keys_in(fresh)[0]
+    is_exempt = ~is_in(keys, unsaved[~is_in(unsaved, keys_in(taken)[0])])
+    return dict(zip(keys[is_exempt].tolist(), map(refused.__getitem__, accounts[is_exempt].tolist()), strict=True))
 
 
 class Quota:
