@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import distinct, is_in
 from shoal.casework.case_store import CasePointer, CaseStore
 from shoal.casework.verdicts.store import VerdictStore
 from shoal.identity.names import founding_name
@@ -55,7 +56,7 @@ def among(names: Iterable[str], hashes: Hashes) -> set[str]:
 
 
 def _united(arrays: Iterable[Hashes]) -> Hashes:
-    return np.unique(np.concatenate([np.empty(0, np.uint64), *arrays]))
+    return distinct(np.concatenate([np.empty(0, np.uint64), *arrays]))
 
 
 def _founders_in(result: Result) -> set[str]:
@@ -95,7 +96,7 @@ class RememberedNames:
 
     async def among(self, hashes: Hashes, remembered: Remembered) -> NDArray[np.bool_]:
         """Whether anything may have each of these names."""
-        are_there = await asyncio.to_thread(np.isin, hashes, remembered.unindexed)
+        are_there = await asyncio.to_thread(is_in, hashes, remembered.unindexed)
         if not are_there.all() and await self._archive.groups.is_in_use():
             are_there |= await self._archive.groups.are_held(hashes.tolist())
         return are_there
