@@ -105,6 +105,18 @@ class _Unfit(Exception):
     """No block can be made of these objects, however much memory is free."""
 
 
+class _GivingWay:
+    """Only so long at a stretch, since refreshes may leave no break."""
+
+    def __init__(self) -> None:
+        self._until = math.inf  # by the loop's clock
+
+    def lasts(self, is_asked: bool) -> bool:
+        now = asyncio.get_running_loop().time()
+        self._until = min(self._until, now + LONGEST_WAIT_S) if is_asked else math.inf
+        return is_asked and now < self._until
+
+
 def _unaided(work: Callable[[], T], _: Notes) -> T:
     return work()
 
@@ -143,7 +155,7 @@ class RowIndex:
         self._days = dict[tuple[int, int], tuple[Hashable, int]]()  # as each was last gone through, and to which slot
         self._retry_at = dict[DerivedName, float]()
         self._searched_by, self._wanted = Snapshot(Scope(0, 0, 0, 0)), Signal()
-        self._gives_way_until = math.inf  # by the loop's clock, unless the node is found free before then
+        self._to_refreshes, self._to_shedding = _GivingWay(), _GivingWay()
         self._derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
 
     def usable(self, scan: LaneScan) -> list[Block]:
@@ -203,7 +215,7 @@ class RowIndex:
         self._headers = {name: header for name, header in self._headers.items() if self._derived.holds(name)}
         first_day = self._calendar.page.floor // SIZES[0]
         self._days = {key: state for key, state in self._days.items() if key[0] in own and key[1] >= first_day}
-        now, self._gives_way_until = asyncio.get_running_loop().time(), math.inf
+        now, self._to_refreshes, self._to_shedding = asyncio.get_running_loop().time(), _GivingWay(), _GivingWay()
         for due in [each for each, at in self._retry_at.items() if at <= now]:
             del self._retry_at[due]
             self._days.pop((due.lane, due.first // SIZES[0]), None)
@@ -255,6 +267,7 @@ class RowIndex:
         sources, blocks = [each for each in sources if each.slot < through], self._blocks[scan.lane]
         held = [name for name in self._derived.held(KIND, scan.lane) if name.first in day]
         for name in held:
+            await self._give_way()
             await self._check(scan, name, sources, through)
         records = Counter[int]()
         for source in sources:
@@ -381,11 +394,8 @@ class RowIndex:
             await asyncio.sleep(GIVE_WAY_S)
 
     def _is_in_the_way(self) -> bool:
-        """Only so long at a stretch, since refreshes may leave no break."""
-        load, now = self._keeper.load, asyncio.get_running_loop().time()
-        is_pressed = load.is_refreshing or load.is_shedding
-        self._gives_way_until = min(self._gives_way_until, now + LONGEST_WAIT_S) if is_pressed else math.inf
-        return is_pressed and now < self._gives_way_until
+        load = self._keeper.load
+        return self._to_refreshes.lasts(load.is_refreshing) | self._to_shedding.lasts(load.is_shedding)
 
     async def _pause_in_refreshes(self, switch: Callable[[], Awaitable[Callable[[bool], None]]]) -> NoReturn:
         """All nodes join their blocks at the same time, and a long block takes seconds."""
