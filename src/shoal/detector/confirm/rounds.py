@@ -3,16 +3,18 @@
 A round is one trip through the team, in which each of several seats adds up and learns a share of the candidates.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.arrays.runs import runs
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm import tally
 from shoal.detector.confirm.match import MatchedMessages
-from shoal.detector.confirm.signature import Signature, Signatures
+from shoal.detector.confirm.signature import READS_A_MESSAGE, Signature, Signatures
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
 from shoal.detector.index.tokens import Index
@@ -21,6 +23,12 @@ from shoal.detector.propose import Seed
 ROUNDS, FEWER_ROUNDS, LARGE_NETWORK = 3, 2, 100_000
 """With so many users, each round waits for the slowest of many machines, and the third adds only 0.003 to member F1."""
 FEWEST_FOLLOWED = 2
+CANDIDATES_A_SHARE = 20
+"""Fewer are learned sooner than every seat could send and open the payloads of further shares."""
+SHARES_A_RIDER_ROW = 20
+"""About a column of reducers, which then has that row's bytes to itself."""
+FREE_ACTS = 1_000_000
+"""A round counts so many sampled acts in the whole team, or READS_A_MESSAGE for each message if that is more."""
 
 R = TypeVar("R")
 Cleared = tuple[MatchedMessages, Signatures]
@@ -58,10 +66,12 @@ def matched(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
     signatures = Signatures.blank([seed.size for seed in seeds], len(model.index.bins))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(FEWER_ROUNDS if model.index.totals.users >= LARGE_NETWORK else ROUNDS)):
-        signatures = _learned(model, matches, signatures, rounds_left, rider, team)
+        signatures = _countable(model, _learned(model, matches, signatures, rounds_left, rider, team), team)
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):
             break
+        if rounds_left and signatures.have_a_great_flood:  # the last matching's members are added up with the quoters
+            signatures = signatures.resized(team.agree(matches.members(model.index), add))
     return matches, signatures
 
 
@@ -94,29 +104,49 @@ def _learned(
     return affordable
 
 
+def _countable(model: Model, signatures: Signatures, team: Team) -> Signatures:
+    """Less those with the most sampled acts, if there are too many in all. Only dear signatures take a round for this.
+
+    A sample goes by the members that a signature expects. One that has drifted to words which many crews share
+    matches all of those, and thousands may drift alike. See journal/bugs/crews-with-one-word-list.md.
+    """
+    messages, shares = model.index.totals.messages, signatures.sampled_shares
+    most, reads = max(FREE_ACTS, READS_A_MESSAGE * messages), signatures.cost.astype(np.float64) * messages
+    if math.fsum(reads * shares) <= most:
+        return signatures
+    dear, own = np.flatnonzero(reads), np.zeros(len(reads), np.int64)
+    for batch in np.split(dear, runs(np.cumsum(reads[dear]) // most)[0][1:]):
+        own[batch] = np.bincount(model.match(signatures.take(batch)).candidate, minlength=len(batch))
+    sampled = team.agree(own, add) * shares
+    order = np.argsort(sampled, kind="stable")
+    fits = np.cumsum(sampled[order]) <= most
+    team.skipped["candidates"] += int(np.count_nonzero(~fits))
+    return signatures.take(np.sort(order[fits]))
+
+
 def added_up(
     tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array, Array], R]
 ) -> list[R]:
-    """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough."""
+    """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough.
+
+    Those shares lie far apart, so that the rows pass through different reducers.
+    """
 
     def merge(parts: list[_Part]) -> _Part:
         each, counts, routes = zip(*parts, strict=True)
         return Tallies.merged(each), add(list(counts)), np.concatenate(routes)
 
     def split(part: _Part, edges: Sequence[int], shares: int) -> list[_Part]:
-        for_candidates = max(1, shares - len(rider.counts))
-        bounds = np.minimum(edges, for_candidates) * len(signatures.key) // for_candidates
-        ridden = np.split(part[1], _rows_before(edges, shares, len(rider.counts))[1:-1])
+        rows = len(rider.counts)
+        rows_before = np.searchsorted((np.arange(1, rows + 1) * shares - 1) // max(rows, 1), edges)
+        free, free_before = (shares - rows, edges - rows_before) if shares > rows else (shares, np.array(edges))
+        bounds = free_before * len(signatures.key) // free
+        ridden = np.split(part[1], rows_before[1:-1] - rows_before[0])
         routes = [part[2] if edge == 0 else part[2][:0] for edge in edges[:-1]]
         return list(zip(part[0].split(bounds), ridden, routes, strict=True))
 
     def finished(part: _Part) -> R:
         return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), *part[1:])
 
-    return team.shared((tallies, rider.counts, rider.routes), merge, split, finished)
-
-
-def _rows_before(edges: Sequence[int], shares: int, rows: int) -> Array:
-    """How many of the rider's rows lie between the first edge and each. They go to the last shares."""
-    before = np.maximum(np.array(edges) - max(0, shares - rows), 0) * rows // max(1, min(shares, rows))
-    return np.asarray(before - before[0])
+    most = len(signatures.key) // CANDIDATES_A_SHARE + len(rider.counts) * SHARES_A_RIDER_ROW
+    return team.shared((tallies, rider.counts, rider.routes), merge, split, finished, most)

@@ -24,10 +24,15 @@ from shoal.runtime.tasks import Signal
 
 NICENESS: dict[JobKind, int] = {"refresh": 0, "early": 2, "reissue": 5, "query": 5, "long": 5}
 NICENESS_FOR_A_MATE = 10
+NICENESS_BESIDE_A_COURIER = -8
+"""For a courier, and added for the seats that it serves. They need nothing of the node's loop, which keeps a seventh
+of a contested core. Without the right to raise a priority they are the loop's equals. See journal/courier.md.
+"""
 GIVE_WAY = "reissue", "query", "long"
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
+MOST_OF_A_PERIOD_IF_LARGE = 0.25  # a large team's refresh begins earlier, and one busy node holds all of it up
 
 
 class Precedence:
@@ -90,9 +95,10 @@ class Precedence:
             self._seated.remove(plan)
             self._announce()
 
-    async def give_way(self, hold: Callable[[bool], None], period_s: float = math.inf) -> None:
+    async def give_way(self, hold: Callable[[bool], None], period_s: float = math.inf, is_large: bool = False) -> None:
         """Holds a query or a reissue whenever a refresh runs, until it has waited long enough."""
-        loop, left_s = asyncio.get_running_loop(), min(LONGEST_WAIT_S, MOST_OF_A_PERIOD * period_s)
+        share = MOST_OF_A_PERIOD_IF_LARGE if is_large else MOST_OF_A_PERIOD
+        loop, left_s = asyncio.get_running_loop(), min(LONGEST_WAIT_S, share * period_s)
         while left_s > 0:
             hold(is_held := self.is_refreshing)
             began = loop.time()
