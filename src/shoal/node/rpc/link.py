@@ -8,6 +8,7 @@ link is at fault: its notes are sent again through one of them, and its patient 
 import asyncio
 import itertools
 import logging
+import math
 import socket
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, cast
@@ -197,7 +198,7 @@ class Link:
                 reply.set_exception(RetryLater(f"{self.name} {why}"))
 
     async def _connect(self) -> None:
-        loop, failures = asyncio.get_running_loop(), 0
+        loop, failures, starting_since = asyncio.get_running_loop(), 0, math.inf
         while True:
             self._connected, calls, began = False, self._called.count, loop.time()
             try:
@@ -207,9 +208,12 @@ class Link:
                     self._connection, self._counted = transport.get_extra_info("socket"), Segments()
                     await self._channel.run(transport)
                 self._fail("closed the link")
-                failures, calls, began = 0, self._called.count, loop.time()
+                failures, calls, began, starting_since = 0, self._called.count, loop.time(), math.inf
             except (aiohttp.ClientError, OSError) as error:
-                is_stranger = isinstance(error, aiohttp.ClientResponseError) and error.status == 404
-                self._fail(STRANGER if is_stranger else f"cannot be reached ({str(error) or 'timed out'})")
+                status = error.status if isinstance(error, aiohttp.ClientResponseError) else None
+                may_be_starting = status == 503 or (isinstance(error, TimeoutError) and starting_since < began)
+                starting_since = min(starting_since, began) if may_be_starting else math.inf
+                self._fail(STRANGER if status == 404 else f"cannot be reached ({str(error) or 'timed out'})")
             self._connected, failures = False, failures + 1
-            await self._called.after(calls, began + redials.pause_s(failures, self._links_down()) - loop.time())
+            pause_s = redials.pause_s(failures, self._links_down(), max(began - starting_since, 0.0))
+            await self._called.after(calls, began + pause_s - loop.time())
