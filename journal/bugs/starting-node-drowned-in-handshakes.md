@@ -6,4 +6,4 @@
 
 **Fix.** After a 503, a link backs off as if all of its node's links had failed. Peers have about as many links as the starting node has peers, so it gets about ten dials a second in all. It wakes them by its own dials once it is ready.
 
-**Test.** `test_a_node_that_is_starting_is_dialled_as_if_every_link_had_failed` fails without the fix. The fix has not run on real machines.
+**Test.** `test_a_node_that_is_starting_is_dialled_as_if_every_link_had_failed` fails without the fix.

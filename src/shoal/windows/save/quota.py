@@ -27,6 +27,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import is_in
+from shoal.native import blobs
 from shoal.native.accounts import Accounts
 from shoal.native.sightings import timeless
 from shoal.records.marks import unmarked
@@ -79,15 +81,20 @@ def accounts_of(
     return name_hashes + is_alias + slots.view(np.uint64) * _SLOT_MIXER
 
 
-def exemptions_for(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
-    """A key for each sighting, and its record's place. Listed among the refused accounts, it is saved all the same."""
-    is_sighted = np.array([each.startswith(SIGHTED_PREFIX) for each in records], np.bool_)
-    bare = (timeless(each) if sighted else unmarked(each) for each, sighted in zip(records, is_sighted, strict=True))
-    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, bare), np.uint64, len(records))
-    sightings = Sightings.of_blob(b"".join(compress(records, is_sighted)))
-    places, others = np.flatnonzero(is_sighted)[sightings.owner], np.flatnonzero(~is_sighted)
-    keys = mixed(mixed(sightings.ts.view(np.uint64) + hashes[places]) + sightings.mark)
-    return np.append(keys, hashes[others]), np.append(places, others)
+def exemption_keys(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
+    """A key for each sighting, with the place of its record.
+
+    Listed among the refused accounts, a key says that the sighting is saved all the same.
+    """
+    is_sighted = np.fromiter((each.startswith(SIGHTED_PREFIX) for each in records), np.bool_, len(records))
+    sighted, others = (list(compress(records, wanted.tolist())) for wanted in (is_sighted, ~is_sighted))
+    hashes, own = (
+        np.fromiter(map(xxhash.xxh3_64_intdigest, map(plain, some)), np.uint64, len(some))
+        for plain, some in ((timeless, sighted), (unmarked, others))
+    )
+    owner = (seen := Sightings.of(sighted)).owner
+    keys = mixed(mixed(seen.ts.view(np.uint64) + hashes[owner]) + seen.mark)
+    return np.append(keys, own), np.append(np.flatnonzero(is_sighted)[owner], np.flatnonzero(~is_sighted))
 
 
 class _Charged:
@@ -129,16 +136,15 @@ def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: d
     """For the records of refused accounts that were saved before, or are copies."""
 
     def keys_in(blob: bytes) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
-        """With the account of each."""
+        """Each with its account."""
         own = _Charged(blob, slot)
-        theirs = np.isin(own.accounts, np.fromiter(refused, np.uint64, len(refused)))
-        keys, places = exemptions_for(
-            [blob[at : at + size] for at, size in own.rows[theirs][["start", "size"]].tolist()]
-        )
-        return keys, own.accounts[theirs][places]
+        is_theirs = is_in(own.accounts, np.fromiter(refused, np.uint64, len(refused)))
+        keys, places = exemption_keys(blobs.split(joined(blob, own.rows[is_theirs])))
+        return keys, own.accounts[is_theirs][places]
 
-    (keys, accounts), kept = keys_in(offered), keys_in(taken)[0]
-    is_exempt = np.isin(keys, kept) | ~np.isin(keys, keys if fresh is offered else keys_in(fresh)[0])
+    keys, accounts = keys_in(offered)
+    unsaved = keys if fresh == offered else keys_in(fresh)[0]
+    is_exempt = ~is_in(keys, unsaved[~is_in(unsaved, keys_in(taken)[0])])
     return dict(zip(keys[is_exempt].tolist(), map(refused.__getitem__, accounts[is_exempt].tolist()), strict=True))
 
 
