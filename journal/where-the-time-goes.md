@@ -693,6 +693,14 @@ Of 21,000 payloads that were their step's only bundle, 99% crossed the link with
 - After the cold start, intake stood nearly still for two minutes on machines that were 70% idle, and relays' requests to their own nodes went unanswered for 37 s. Calls to etcd timed out in the same minutes.
 - Three of the backlog's first nine refreshes lost an attempt, because members had gone on from different replicas' payloads. Seats also stopped because a rival had sealed their window with other records.
 
+## The questions about couriers and the leaner refresh
+
+Couriers, fewer and smaller rounds, a row index that pauses, a backlog that stands still and cheaper reads were each measured on one machine, which has no slow hosts and no tunnels.
+
+1. With all of them, what is the lag on 400 machines in the backlog, when steady, with a frozen or dead node, a dead lead or a lost zone, beside analysts, and through the whole event?
+2. In the slow refreshes, which seat or step holds the critical path, on what machine, and for what does it wait?
+3. Do couriers and their lines stay up through the faults, and is every answer still right?
+
 ## What stands in the way
 
 1. A refresh has 41 rounds, and most wait for the slowest of 400 machines. A member works for 0.6 s and waits for 9. Taking 0.2 s of CPU from every member hardly moved the lag, and a machine with two seats is itself among the slowest.

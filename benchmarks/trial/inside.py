@@ -193,6 +193,7 @@ def print_rounds(inside):
         row |= {"Payloads": sent.sum() // len(ends), "MB": nbytes.sum() / len(ends) / 1e6}
         row |= {"Most kB taken": taken_bytes.max() // 1000, "Mean CPU": cpu_ms.mean(), "Most CPU": cpu_ms.max()}
         rows.append(row | dict(zip(names, np.rint(1000 * on_path[place + 1] / len(ends)).astype(int), strict=True)))
+    rows = [row for row in rows if any(row[name] for name in ("Payloads", *names))]  # most of the heads' are skipped
     rows.append({"Call": "In all"} | {name: sum(row[name] for row in rows) for name in ("Payloads", "MB", *names)})
     print(f"\n## The steps of {len(ends)} refreshes\n\nTimes are in ms. From `CPU before` on, they are the path's.\n")
     print(table(rows))

@@ -128,7 +128,10 @@ class Watcher:
         (method, path, given, is_plausible), began = question(kind, self._newest, chance), time.time()
         try:
             body = await self._cluster.request(method, path, **given, patience_s=0, timeout_s=CALL_WITHIN_S)
-            trouble = "" if is_plausible(msgspec.json.decode(body)) else "implausible"
+            found = msgspec.json.decode(body)
+            trouble = "" if is_plausible(found) else "implausible"
+            if kind == "room query":
+                kind += ", on the whole cluster" if (found.get("cost") or {}).get("hops") else ", on one node"
         except CommandError as error:
             trouble = error.reason if isinstance(error, Refused) else str(error)
         return AnalystCall(kind, began, time.time() - began, trouble)

@@ -137,7 +137,7 @@ def watch_loop(loop):
         loop.call_later(BEAT_S, beat, after)
 
     def flush():
-        totals = {name: [count, ms(cpu_s)] for name, (count, cpu_s) in list(spent.items()) if ms(cpu_s) > 1}
+        totals = {name: [count, ms(cpu_s)] for name, (count, cpu_s) in spent.copy().items() if ms(cpu_s) > 1}
         write(*lines, ["tasks", now(), totals | {"(loop)": [0, ms(time.thread_time())]}])
         lines.clear()
         spent.clear()
