@@ -29,6 +29,11 @@ then cannot show. The name still tells which figures came from one build, but th
 
 - [Where the time goes on 400 machines](where-the-time-goes.md)
 - [A refresh that no node holds up](hedging.md)
+- [A courier for the refresh](courier.md)
+- [The heads, and the rest of a refresh's second half](heads.md)
+- [What a node does beside a refresh](node-beside-a-refresh.md)
+- [What a read costs a lane, and the refresh](reads-beside-the-refresh.md)
+- [From the close to Tucker3: work in the waits](work-in-waits.md)
 - [Replicas of a seat](replicas.md)
 - [Sums on a star of reducers](star.md)
 - [Fewer rounds that need every lane](fewer-rounds.md)

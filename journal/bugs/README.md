@@ -12,6 +12,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A chain of renames shed a release](a-chain-of-renames-shed-a-release.md)
 - [A colleague's draft or claim went silently](a-colleagues-draft-or-claim-went-silently.md)
 - [A conversation lacked the names that lines were said under](a-conversation-lacked-the-names-that-lines-were-said-under.md)
+- [A CSV file gave a ban tool other ids](a-csv-file-changed-ids.md)
 - [A damaged last copy was deleted](a-damaged-last-copy-was-deleted.md)
 - [A draft brought an erased name back](a-draft-brought-an-erased-name-back.md)
 - [A draft changed by itself](a-draft-changed-by-itself.md)
@@ -20,12 +21,19 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A flipped bit made a window that never was, and the node never caught up](a-flipped-bit-made-a-window-that-never-was.md)
 - [A verdict's form counted somebody whom the verdict left out](a-form-counted-somebody-whom-it-left-out.md)
 - [A form named one analyst and recorded another](a-form-named-one-analyst-and-recorded-another.md)
+- [A crew that changed its names four times shed its verdict](a-fourth-nick-shed-a-verdict.md)
 - [A greeting hid a crew's phishing](a-greeting-hid-a-crews-phishing.md)
 - [A greeting hid raiders who padded their text](a-greeting-hid-raiders-who-pad.md)
 - [A group's page and exports made a partial result look whole](a-groups-page-and-exports-made-a-partial-result-look-whole.md)
+- [A large case keeps only a sample](a-large-case-keeps-only-a-sample.md)
+- [A late delete silenced a webhook](a-late-delete-silenced-a-webhook.md)
 - [A late rename moved a verdict to a stranger](a-late-rename-moved-a-verdict.md)
+- [A late rename moved an entry of the allowlist](a-late-rename-moved-an-allowlist-entry.md)
+- [A late rename had somebody banned whom a group's maker left out](a-late-rename-undid-a-makers-choice.md)
+- [A listener stopped finding rooms, and said nothing](a-listener-stopped-finding-rooms.md)
 - [A follower vouched for a log that it had never been able to open](a-log-that-was-never-opened-was-vouched-for.md)
 - [A long backlog was charged for every copy, and partly rejected for good](a-long-backlog-was-charged-for-every-copy.md)
+- [A slow node's mate failed a search](a-mate-failed-a-search.md)
 - [A mate was asked the wrong question, and results stopped in a split](a-mate-was-asked-the-wrong-question.md)
 - [A member with a full disk deleted its sound ledger](a-member-with-a-full-disk-deleted-its-ledger.md)
 - [A name in an earlier range opened a stranger's account](a-name-in-an-earlier-range-opened-a-strangers-account.md)
@@ -36,6 +44,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Asking after a silent node was counted as analysis](a-question-after-a-silent-node-counted-as-analysis.md)
 - [After full disks, a receipt came several slots before its window](a-receipt-came-slots-before-its-window.md)
 - [A rename's later report made the person a stranger one retention later](a-renames-later-report-outlived-its-first.md)
+- [A repeated call undid a colleague's change](a-repeated-call-undid-a-colleagues-change.md)
 - [A repeated claim or change of a webhook undid a colleague's](a-repeated-claim-or-change-of-a-webhook-undid-a-colleagues.md)
 - [A restarted owner made a test's lost window again](a-restarted-owner-made-a-tests-lost-window-again.md)
 - [A restore showed somebody whose erasure was under way](a-restore-showed-somebody-whose-erasure-was-under-way.md)
@@ -58,6 +67,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A verdict took in somebody who warned](a-verdict-took-in-somebody-who-warned.md)
 - [A verdict took in somebody whom the group's maker had left out](a-verdict-took-in-somebody-whom-the-maker-left-out.md)
 - [A watch took a broken link as text](a-watch-took-a-broken-link-as-text.md)
+- [A verdict that was withdrawn at once got no case](a-withdrawn-verdict-got-no-case.md)
 - [A window that was written off hid renamed people from searches](a-write-off-hid-renamed-people.md)
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
@@ -145,6 +155,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Lines that were sent again went into a lost window](copies-went-into-a-lost-window.md)
 - [One crashed child ended its node](crashed-child-ended-its-node.md)
 - [One zone could hold every copy](crews-ignored-zones.md)
+- [Hundreds of crews with one word list failed a range](crews-with-one-word-list.md)
 - [A CSV export said nothing of an outage](csv-export-hid-an-outage.md)
 - [A cut copy at a range's edge hid the whole text](cut-copy-hid-the-whole-text.md)
 - [A followed log without ids was miscounted when it was cut or emptied](cut-log-counted-twice.md)
@@ -234,6 +245,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two rooms that hold only the same flood count as one](files-that-look-like-one-room.md)
 - [A drain of a local node could not be run again](finished-local-drain-was-unknown.md)
 - [A group's first case, and a new one, could be deleted](first-case-was-deleted.md)
+- [The first seconds of news were reported as a flood](first-seconds-of-news-were-a-flood.md)
 - [A CSV with `author_id` and `author.id` was refused](flattened-column-refused.md)
 - [One flipped bit kept a node down, and it blamed the ledger](flipped-bit-blamed-the-ledger.md)
 - [A flood was counted short when an export's ids or rooms were misread](flood-lost-its-ids-or-rooms.md)
@@ -250,6 +262,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [`shoal group --from --to` failed when a kept case stood in](group-command-refused-a-kept-range.md)
 - [Groups depended on the processor](groups-depended-on-the-processor.md)
 - [After a node was added, renamed people counted twice](growth-split-renamed-people.md)
+- [After recycled guest names, the allowlist hid a stranger](guest-names-let-the-allowlist-hide-a-stranger.md)
+- [Gzip's mark refused a whole batch](gzips-mark-refused-a-whole-batch.md)
 - [One hanging webhook call held up later groups](hanging-webhook-held-up-later-groups.md)
 - [A document's header was read as its only message](header-read-as-a-message.md)
 - [A document's header was taken for a broken row](header-taken-for-a-row.md)
@@ -383,6 +397,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [One author without an id changed who everybody was](one-author-changed-everybody.md)
 - [One bad value spoilt a whole array of records](one-bad-value-spoilt-an-array.md)
 - [One case was kept twice](one-case-was-kept-twice.md)
+- [One crew was split in two by chance](one-crew-was-split-by-chance.md)
 - [One damaged manifest cost a lane's whole day](one-damaged-manifest-cost-a-day.md)
 - [One machine's fast clock expired every message](one-fast-clock-expired-everything.md)
 - [One listing killed a node](one-listing-killed-a-node.md)
@@ -392,6 +407,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Crews that posted at one time became one group](one-moment-joined-unrelated-crews.md)
 - [One uncounted range stopped all expiry](one-range-stopped-all-expiry.md)
 - [One row with a room got the rest of its file rejected](one-row-decided-ids-and-rooms.md)
+- [One search blocked the audit log, and then every read](one-search-blocked-the-audit-log.md)
 - [After a power cut, one silent etcd member makes the rest wait](one-silent-member-after-a-power-cut.md)
 - [One token could fill a lane, and a new owner forgot its quotas](one-token-filled-a-lane.md)
 - [Half an emoji, or one upload, refused a whole export](one-value-refused-document.md)
@@ -408,6 +424,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A log that was pasted into a text was read as rows](pasted-log-read-as-rows.md)
 - [A line was rejected in halves when its writer paused in a rotated log](paused-writer-cut-a-line.md)
 - [A node's peak memory was its parent's](peak-memory-was-the-parents.md)
+- [People who talked with one person were a group](people-who-talked-with-one-person-were-a-group.md)
 - [An endless pipe kept rows on a quarter hour](pipe-kept-rows-on-quarter-hours.md)
 - [`send -` held back the messages of a live pipe](pipe-of-documents-held-back.md)
 - [Pooled groups showed another group's verdict](pooled-groups-took-a-verdict.md)
@@ -440,10 +457,12 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Readers of one window saw different marks](readers-saw-different-marks.md)
 - [Reads lacked the newest findings on clocks](reads-lacked-the-newest-findings-on-clocks.md)
 - [Reasons were true of other people than the members](reasons-were-of-other-people.md)
+- [Recycled guest names stopped a webhook](recycled-guest-names-stopped-a-webhook.md)
 - [A refresh waited behind tables that were out of date](refresh-waited-behind-old-tables.md)
 - [Refusals in the console gave no way on](refusals-in-the-console-gave-no-way-on.md)
 - [A batch that a proxy refused was vouched for](refused-batch-was-vouched-for.md)
 - [A drain that was refused still cost the ledger its member](refused-drain-still-revoked-a-member.md)
+- [Refused events held up verdicts](refused-events-held-up-verdicts.md)
 - [Refused queries kept their tables](refused-queries-kept-their-tables.md)
 - [Regulars' accounts that padded a raid were dropped](regulars-accounts-that-padded-were-dropped.md)
 - [A long reissue was cut short by every refresh](reissue-cut-short.md)
@@ -451,8 +470,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A reissue gave a ruled group a new id](reissue-gave-a-ruled-group-a-new-id.md)
 - [A reissue hid the kept case](reissue-hid-the-kept-case.md)
 - [A reissue that only learnt more of a clock was published](reissue-repeated-its-version.md)
-- [Reissues stopped when an upgrade was finished](reissues-stopped-after-an-upgrade.md)
 - [A reissue was compared with a group's latest words](reissue-was-compared-with-later-words.md)
+- [Reissues stopped when an upgrade was finished](reissues-stopped-after-an-upgrade.md)
+- [Rejected lines filled a core](rejected-lines-filled-a-core.md)
 - [Relays a few seconds apart split everybody who renamed](relays-apart-split-a-renamer.md)
 - [Two releases read one search differently](releases-read-a-search-differently.md)
 - [Two releases could share one analysis](releases-shared-an-analysis.md)
@@ -501,6 +521,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A crew that had been away missed late records for ten seconds](returning-crew-missed-late-records.md)
 - [A ruled group returned without its verdict in an outage](returning-group-lacked-its-verdict.md)
 - [A node that returned from a cut marked its mates away](returning-node-marked-its-mates-away.md)
+- [Nodes that came back together stopped intake for 100 s](returning-nodes-stopped-intake.md)
 - [A revoked host kept its etcd connections while a member was down](revoked-host-kept-its-connections.md)
 - [Two revoked hosts outvoted the cluster](revoked-hosts-outvoted-the-cluster.md)
 - [One lost disk ended the ledger while a revoked member was out](revoked-member-leaves-no-slack.md)
@@ -520,6 +541,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A rule hid a scam that most members added](rule-hid-what-most-members-added.md)
 - [A ruled crew lost its id to strangers](ruled-crew-lost-its-id-to-strangers.md)
 - [A ruled group that had changed accounts was new when it returned](ruled-group-forgotten-after-drift.md)
+- [Rules gave up after a minute](rules-gave-up-after-a-minute.md)
 - [Ruling again lifted earlier bans](ruling-again-lifted-bans.md)
 - [Salvage gave nothing if one window's whole crew was down](salvage-failed-for-one-crew.md)
 - [Salvaged lines lost their relays, which were then called silent](salvaged-lines-lost-their-relays.md)
@@ -543,6 +565,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Nodes that shared a disk left no room to seal](shared-disks-left-no-room-to-seal.md)
 - [Shares in reasons were shares of something else](shares-in-reasons-were-of-something-else.md)
 - [One node that shed work ended every early pass](shedding-node-ended-early-passes.md)
+- [Shedding stopped the spares that a large refresh depended on](shedding-stopped-the-spares.md)
 - [Shortened quotations made a group in a long result](shortened-quotations-made-a-group.md)
 - [A rotated log was skipped because it was shorter than one with the same header](shorter-log-taken-for-a-copy.md)
 - [A shown name outranked the user's id](shown-name-outranked-the-users-id.md)
@@ -567,6 +590,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A query that split a campaign counted only some posts](split-campaign-counted-some-posts.md)
 - [Long runs of accents failed a range](stacked-marks-failed-a-range.md)
 - [One stale read from etcd would have stopped a node](stale-read-would-stop-a-node.md)
+- [A starting node drowned in its peers' handshakes](starting-node-drowned-in-handshakes.md)
 - [Status forgot a failing webhook at a restart](status-forgot-a-failing-webhook.md)
 - [Status hid what a restored backup lacked](status-hid-what-a-backup-lacked.md)
 - [Status passed while a new disk was nearly empty](status-passed-before-repair.md)
@@ -584,6 +608,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
 - [An analysis failed when the fast SVD did not converge](svd-did-not-converge.md)
 - [The syslog-ng recipe dropped lines](syslog-ng-dropped-lines.md)
+- [The recipe for syslog-ng lost lines at rotations, and stopped on a full disk](syslog-ng-lost-lines-at-rotations-and-on-a-full-disk.md)
 - [A call that got a 2xx answer was repeated without end](taken-webhook-call-repeated.md)
 - [Those with the least evidence were ranked as the strongest](talkers-ranked-strongest.md)
 - [Texts were compared as names are](texts-compared-as-names.md)
