@@ -1,11 +1,13 @@
 """Watches on accounts, which follow the person and not the name."""
 
+import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 
 from shoal import Client, Refused
-from shoal.casework.watches.accounts import followed
+from shoal.casework.watches.accounts import WatchedAccounts, followed
 from shoal.casework.watches.watch import HeldName
 from shoal.identity.holders import NameHolders
 from shoal.records.lifetime import Lifetime
@@ -40,6 +42,19 @@ def test_a_name_is_theirs_until_it_is_freed_or_given_away(aliases, expected):
     assert {each.name for each in followed(names, NameHolders([], Lifetime(100), math.inf), 2000)[0]} == {
         name for name, _, end in expected if end is None
     }
+
+
+async def test_a_freed_name_is_not_theirs_again_when_its_aliases_expire_during_a_read():
+    page = SimpleNamespace(floor=0, alias_floor=0, lost_before=0)
+    calendar = SimpleNamespace(page=page, settings=SimpleNamespace(window_s=10), refresh=lambda: asyncio.sleep(0))
+
+    async def with_every_name(*_):
+        page.alias_floor = 50
+        return NameHolders([], Lifetime(100), 1000)
+
+    accounts = WatchedAccounts(calendar, SimpleNamespace(with_every_name=with_every_name), None, None, None)
+    watch = SimpleNamespace(id="w", names=(HeldName("pat", 10, 20), HeldName("b", 20, None)))
+    assert await accounts.follow([watch]) == {"w": (HeldName("b", 20, None),)}
 
 
 def test_somebody_who_was_ruled_on_is_noticed_under_any_later_name():

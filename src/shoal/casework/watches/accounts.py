@@ -69,11 +69,15 @@ class WatchedAccounts:
         return {id: names for id, names in zip(old, new, strict=True) if names != old[id]}
 
     async def _followed(self, people: Sequence[Sequence[HeldName]]) -> tuple[list[tuple[HeldName, ...]], NameHolders]:
+        """Aliases that expire while they are read would seem never to have been, and a freed name theirs again."""
         _, floor = retained_since(self._calendar)
         holders = await self._names.with_every_name(
             {each.name for names in people for each in names},
             lambda known: [who for names in people for who in followed(names, known, floor)[1]],
         )
+        await self._calendar.refresh()
+        if retained_since(self._calendar)[1] != floor:
+            return await self._followed(people)
         return await asyncio.to_thread(lambda: [followed(names, holders, floor)[0] for names in people]), holders
 
     async def with_person(self, watch: TextWatch, typed: str, at: float | None) -> TextWatch:
