@@ -96,7 +96,9 @@ async def by_mail(payload, links, steps):
             networks[own].channels[str(peer)] = channel
             running.append(asyncio.create_task(channel.run(transport)))
     with contextlib.ExitStack() as stack:
-        plan = SimpleNamespace(attempt="n123-1799532855939070485-1", cores=1, is_hedged=True)
+        plan = SimpleNamespace(
+            attempt="n123-1799532855939070485-1", cores=1, is_hedged=True, job=SimpleNamespace(kind="refresh")
+        )
         boxes = [
             stack.enter_context(Mail(net).open(plan, own, replicas))
             for net, own in zip(networks, replicas, strict=True)

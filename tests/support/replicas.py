@@ -164,7 +164,9 @@ class Job:
         self.random, self.faults, self.slowness = random.Random(seed), list(faults), dict(slowness)
         self.results, self.errors, self.letters, self.nbytes = [], [], Counter(), 0
         self.loop, self.hosts, self.replicas = VirtualLoop(self._crash), {}, []
-        self._plan = SimpleNamespace(attempt="job", cores=cores, is_hedged=is_hedged)
+        self._plan = SimpleNamespace(
+            attempt="job", cores=cores, is_hedged=is_hedged, job=SimpleNamespace(kind="refresh")
+        )
         self._numbers, self._spares, self._silences = itertools.count(), spares, Counter()
         for seat in (*range(len(star.homes)), *paired):
             self._add(seat)
