@@ -53,3 +53,4 @@ No single addition had made searches slow. With 30 s windows, a lane has five ti
 - **A search of one of the four hottest rooms has over a million matches.** Their keys are then compared in turns, and each turn takes two rounds and the rounds for names.
 - **A search is three to six rounds**, and each waits for most of 400 machines. Beside a refresh it first waits up to 0.5 s for the findings.
 - The share covers only the reading thread. A read's steps on the event loop, its merging and the threads of evidence are not counted.
+- **On four shared cores, three nodes and 25 analysts still miss the aim.** None of 495 calls was refused. The 95th percentiles were 3.8 s for a word, 2.9 s for a room's messages, 2.5 s for an account, 1.0 s for evidence and 4.8 s for a query. That is one run.
