@@ -16,3 +16,5 @@ Matches no longer count against the room for other events. When 5,000 wait, a wa
 **What is left.** 5,000 refused alerts still hold up later alerts, and 5,000 refused verdicts all later events.
 
 **Test.** `tests/casework/events/test_turns.py`, and `test_refused_matches_hold_up_no_other_subject_and_all_come_once_in_order` in `test_log.py` beside it.
+
+**The first fix starved the other way.** A tester showed that with eight verdicts failing with 500, an alert that had failed once was never repeated, since a receiver that seems down gets one call every 15 s. Verdicts' repeats and the others' now take turns. `test_an_alert_that_failed_once_is_repeated_although_verdicts_keep_failing` shows it.

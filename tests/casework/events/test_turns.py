@@ -22,7 +22,7 @@ def serve(monkeypatch):
     def serve(tries, seconds, answer, call_s=0.0):
         calls, end = [], clock.now + seconds
         while clock.now < end:
-            owed = order.in_order(Owed(count, None, None, key, key == "verdict") for key, count in tries.items())
+            owed = order.in_order(Owed(count, None, None, key, "verdict" in str(key)) for key, count in tries.items())
             if due := next((each for each in owed if not order.wait_s(each)), None):
                 calls.append(due.key)
                 clock.now += call_s
@@ -56,3 +56,11 @@ def test_an_alert_goes_before_the_matches_that_came_after_it(serve):
     tries = {"match 0": 0, "alert": 0}
     assert serve(tries, 1, lambda _: None, call_s=1) == ["match 0"]
     assert serve({"match 1": 0, **tries}, 1, lambda _: None, call_s=1) == ["alert"]
+
+
+def test_an_alert_that_failed_once_is_repeated_although_verdicts_keep_failing(serve):
+    tries = {f"verdict {number}": 1 for number in range(8)}
+    serve(tries, 200, lambda _: DOWN)
+    tries["alert"] = 1
+    serve(tries, 60, lambda key: None if key == "alert" else DOWN)
+    assert "alert" not in tries

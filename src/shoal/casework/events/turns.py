@@ -20,15 +20,23 @@ class Turns:
         self._any_call = Backoff(LONGEST_PAUSE_S)
         self._gaps = {is_urgent: Backoff(LONGEST_GAP_S) for is_urgent in (True, False)}
         self._pauses = defaultdict[Hashable, Backoff](partial(Backoff, LONGEST_RETRY_PAUSE_S))
-        self._due_at = dict[Hashable, float]()
+        self._due_at, self._last_repeat_was_urgent = dict[Hashable, float](), False
 
     def in_order(self, every: Iterable[Owed]) -> list[Owed]:
-        """First tries go first. Of those and of the repeats, verdicts go first, and then what has been due longest."""
+        """First tries go first, and of those verdicts. Verdicts' repeats take turns with the others'.
+
+        Within each kind, what has been due longest goes first.
+        """
         owed, now = list(every), time.monotonic()
         self._due_at = {each.key: self._due_at.get(each.key, now) for each in owed}
         for key in self._pauses.keys() - self._due_at.keys():
             del self._pauses[key]
-        return sorted(owed, key=lambda each: (each.tries > 0, not each.is_urgent, self._due_at[each.key]))
+
+        def place(each: Owed) -> tuple[bool, bool, float]:
+            goes_later = each.is_urgent == (each.tries > 0 and self._last_repeat_was_urgent)
+            return each.tries > 0, goes_later, self._due_at[each.key]
+
+        return sorted(owed, key=place)
 
     def wait_s(self, owed: Owed) -> float:
         own_s = max(self._due_at[owed.key] - time.monotonic(), self._gaps[owed.is_urgent].left_s)
@@ -43,4 +51,5 @@ class Turns:
             (pause := self._pauses[owed.key]).fail()
             self._due_at[owed.key] = time.monotonic() + pause.left_s
         if owed.tries:
+            self._last_repeat_was_urgent = owed.is_urgent
             (self._gaps[owed.is_urgent].fail if failure else self._gaps[owed.is_urgent].reset)()
