@@ -18,3 +18,5 @@ We first meant to ask this of another group's keywords. But ruled bots that go o
 **What is left.** A side line that has most of the scam's words is the same line. And if over a fifth of the ruled accounts posted only the side line, the analyst has banned people for just that.
 
 **Tests.** The last three in `tests/casework/verdicts/test_ruled_script.py`.
+
+**A second tester** showed that a scam in two wordings left the side line as the only staple, so all 30 entrants were banned again. If four fifths of the ruled members posted something beside the staples, a newcomer now must have too. `test_a_side_line_is_not_the_script_although_the_scam_has_two_wordings` failed before that. If the side line has two wordings as well, there is no staple, and any one line is still enough.

@@ -137,3 +137,11 @@ def test_nor_where_the_core_mixes_the_words_of_its_scam():
 def test_one_line_is_enough_where_the_core_changes_only_its_link_or_each_member_has_one():
     assert all(has_posted([[SCAM, OTHER_DOMAIN]] * 20, [text]) for text in (SCAM, OTHER_DOMAIN))
     assert all(has_posted([[SCAM], [RAFFLE], [GREETING]] * 7, [text]) for text in (SCAM, RAFFLE, GREETING))
+
+
+@pytest.mark.parametrize("others", [5, 10])
+def test_a_side_line_is_not_the_script_although_the_scam_has_two_wordings(others):
+    reworded = "crypto wallet payout today https://gifts.example/claim"
+    core = [[reworded, RAFFLE]] * others + [[SCAM, RAFFLE]] * (20 - others)
+    assert not has_posted(core, [RAFFLE] * 3)
+    assert has_posted(core, [SCAM, RAFFLE]) and has_posted(core, [reworded, RAFFLE])

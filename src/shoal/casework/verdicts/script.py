@@ -83,7 +83,8 @@ class RuledScript(msgspec.Struct, frozen=True, omit_defaults=True):
     the `refrain`, and as many words as the core's had. A post also fits if it is one of the core's rarer `wordings`.
 
     Any one of its `usual` lines may be a harmless crowd's, which the core only joined. So a person has posted the
-    script once they have posted all its `staples`, which are places in `usual`, or MIXED.
+    script once they have posted all its `staples`, which are places in `usual`, or MIXED. If the core
+    `had_more` beside those, in whatever wordings, so must they.
     """
 
     tokens: frozenset[int]
@@ -96,6 +97,7 @@ class RuledScript(msgspec.Struct, frozen=True, omit_defaults=True):
     wordings: frozenset[int] = frozenset()
     usual: tuple[frozenset[int], ...] = ()
     staples: frozenset[int] = frozenset()
+    had_more: bool = False
 
     def _tokens_of(self, text: _Text) -> tuple[int, ...]:
         known = self.tokens
@@ -161,7 +163,9 @@ def _with_staples(script: RuledScript, acts: Sequence[_Act], enough: float) -> R
     for line in sorted(posters, key=lambda line: (-len(posters[line]), line)):
         if len(with_all & posters[line]) >= STAPLE_SHARE * len(everybody):
             staples, with_all = {*staples, line}, with_all & posters[line]
-    return replace(learnt, staples=frozenset(staples)) if staples and len(posters) > 1 else script
+    with_more = set[str]().union(*(some for line, some in posters.items() if line not in staples))
+    had_more = len(with_more) >= STAPLE_SHARE * len(everybody)
+    return replace(learnt, staples=frozenset(staples), had_more=had_more) if staples and len(posters) > 1 else script
 
 
 def script_of(group_keywords: Sequence[str], posts: Iterable[Post]) -> RuledScript | None:
@@ -228,6 +232,7 @@ def behaviours(script: RuledScript, messages: Iterable[Post], rooms: Iterable[st
         posts = [each for each in theirs if reading(each.text)[0]]
         there, others = raided.union(each.room for each in posts), (it for it in theirs if not reading(it.text)[0])
         objections = (each.ts for each in others if each.room in there or reading(each.text)[1])
-        has_all = script.staples <= {reading(each.text)[2] for each in posts}
+        lines = {reading(each.text)[2] for each in posts}
+        has_all = script.staples < lines if script.had_more else script.staples <= lines
         found[person] = Behaviour(sorted(each.ts for each in posts if has_all), min(objections, default=None))
     return found
