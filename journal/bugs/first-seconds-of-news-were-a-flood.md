@@ -9,3 +9,5 @@
 **What it costs.** A true flood of that very shape, wholly within a range's last seconds, is no group in that range. We did not refit the judge, and did not run the accuracy workloads for this change alone.
 
 **Test.** `tests/detector/test_breaking_news.py` failed at 1, 3 and 10 s before the fix.
+
+**The first fix was too wide.** A tester showed that it also dropped a flood which had ended 21 s before the range did, since it asked only for the last bin. The last arrival must now be within 5 s of the end, which for a file is judged by how full its last bin is.

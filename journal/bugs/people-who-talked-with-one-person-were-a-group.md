@@ -14,3 +14,5 @@ We did not ask whether the person answers. That would need every user's name as 
 **Still open.** A name that has no `@`, colon or comma, or that does not begin the line, is not known to be an address. Those messages are what accounts that drop a product's name send.
 
 **Tests.** `tests/detector/test_talk_with_one.py`.
+
+**The first fix was too wide.** A tester showed that spam which begins with its domain or handle was missed at any size, as were 200 accounts that piled on one person. The cap now needs at most 50 people in one room, and no link. `test_spam_that_begins_like_an_address_is_a_group` shows it.

@@ -6,6 +6,7 @@ from shoal.records.question import Question
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 from shoal.traffic.truth import truth
+from tests.support.chat import Chat, best_f1, central
 from tests.support.fact_scenes import result_of
 from tests.support.traffic import made
 
@@ -21,3 +22,12 @@ def test_the_first_seconds_of_news_are_no_flood(after_s):
     assert len(crowd & {each["user"] for each in records if each["ts"] >= NEWS_AT}) > 100
     groups = result_of(records, question=Question(start, end)).groups
     assert groups and not [each for each in groups if 2 * len(crowd.intersection(each.members)) > len(each.members)]
+
+
+def test_a_flood_that_is_over_before_the_ranges_end_is_a_group():
+    chat = Chat(users=3000, seed=1)
+    crew = chat.newcomers(200, chat.rooms[0])
+    for person in crew:
+        words = [*chat.filler(), *chat.filler(), "zorbcoin"]
+        chat.say(person, chat.random.uniform(871, 879), words, chat.pick(chat.rooms, 1)[0])
+    assert best_f1(set(crew), central(chat.table()).groups) >= 0.95

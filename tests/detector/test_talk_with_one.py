@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.chat import Chat, central, spread
+from tests.support.chat import Chat, best_f1, central, spread
 
 
 def addressing(seed, people=6, lines=20, form="marlowe77:", text=None, rooms=1, turns=0):
@@ -42,3 +42,16 @@ CREWS = {
 def test_accounts_that_address_one_person_are_a_group_if_they(crew):
     table, members = addressing(3, **CREWS[crew])
     assert [group.members for group in central(table).groups] == [members]
+
+
+@pytest.mark.parametrize(
+    ("form", "people", "lines", "rooms", "seconds"),
+    [("www.zorbprizes.com,", 30, 6, 1, 899), ("@zorbsignals", 40, 8, 12, 899), ("@marlowe77", 200, 4, 1, 120)],
+)
+def test_spam_that_begins_like_an_address_is_a_group(form, people, lines, rooms, seconds):
+    chat = Chat(users=600, seed=4)
+    crew = chat.newcomers(people, chat.rooms[0])
+    for place, person in [*enumerate(crew)] * lines:
+        words = [form, *chat.filler(), *chat.filler()]
+        chat.say(person, chat.random.uniform(0, seconds), words, chat.rooms[place % rooms])
+    assert best_f1(set(crew), central(chat.table()).groups) >= 0.95

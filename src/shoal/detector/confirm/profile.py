@@ -49,6 +49,9 @@ STOCK_WORDS = 6.5
 """Several people seldom think of the same longer sentence."""
 FIRST_SECONDS = 15
 """A crowd takes longer than this to react, so more of its wave shows that it is no flood."""
+STILL_GOING_S = 5
+MOST_ASKERS = 50
+"""More would get no answer from one person."""
 TYPED_LINES = 3
 """People who write their own sentences do not keep up more than so many in half a minute."""
 
@@ -155,7 +158,11 @@ class Profile:
         They seem to start together just because the range has no more of them. The first seconds of news look so.
         """
         tally = self.tally
-        is_cut_short = tally.acts_by_bin[-1] and np.ptp(tally.arrivals) <= FIRST_SECONDS * 1000
+        if not tally.acts_by_bin[-1] or np.ptp(tally.arrivals) > FIRST_SECONDS * 1000:
+            return False
+        bins = self.index.bins
+        filled = min((bins.messages[-1] - tally.acts_by_bin[-1]) / np.median(bins.messages), 1)  # a file may end sooner
+        is_cut_short = tally.arrivals.max() / 1000 >= (bins.numbers[-1] + filled) * bins.length_s - STILL_GOING_S
         is_once = _NEARLY_ALL * tally.sums.acts <= self.size
         is_a_name = self.own_words < min(PHRASE, self.length / 2) and not is_address(self.words).any()
         return bool(is_cut_short and is_once and is_a_name)
@@ -164,14 +171,17 @@ class Profile:
     def is_talk_with_one(self) -> bool:
         """Whether the members share only the name of somebody whom they address, as people do who ask one helper.
 
-        Each keeps to a room, and writes new sentences of ordinary words at a person's pace, in no common waves.
+        They are few and keep to one room, and write new sentences of ordinary words at a person's pace, in no waves.
         """
         tally, sums, others = self.tally, self.tally.sums, np.sort(self.inside)[:-1]
         if not tally.addressee or others.max(initial=0) >= 0.5 or others.sum() >= ALONE or self.has_script:
             return False
+        is_spread = tally.rooms.acts.max() < _NEARLY_ALL * tally.rooms.acts.sum()
+        if self.size > MOST_ASKERS or is_spread or is_address(self.words).any():
+            return False
         are_own = len(tally.texts.text) >= MOST * sums.sampled_acts and 2 * sums.sampled_one_offs < sums.sampled_tokens
         is_typed = sums.acts <= TYPED_LINES * tally.by_bin.sum() * max(self.index.bins.length_s / FINEST_S, 1)
-        return bool(are_own and is_typed and sums.visits < ALONE * self.size and not self.recurs)
+        return bool(are_own and is_typed and not self.recurs)
 
     @property
     def most_talk(self) -> int:
