@@ -22,7 +22,7 @@ The courier runs the same `Mail` and `Mailbox` as the node does. The node still 
 
 - **A line is only a short cut.** A letter with no line goes by the node's links, and one that comes to the wrong process is passed to the other. So nodes with and without couriers work together, and a line that ends only makes its sender send again.
 - **Both ends use one connection.** Links are one for each direction. That halves the handshakes, and lets TCP's acknowledgements ride on payloads.
-- **A line is pinged only when nothing has moved for a second.** A link pings once a second while it has notes. With 38 peers that is 152 packets' ends a second, about as many as the refresh's own payloads. That is counted, and not timed.
+- **A line is pinged only when no letter has come for a second.** A link pings once a second while it has notes. With 38 peers that is 152 packets' ends a second, about as many as the refresh's own payloads. That is counted, and not timed.
 - **It starts from 17 nodes.** We did not measure where it begins to pay.
 
 ## Slow nodes reduce nothing

@@ -16,7 +16,7 @@ if "node" in sys.orig_argv:
     from shoal.node.courier.lines import Lines
     from shoal.node.rpc.links import Links
 
-    service.FROM_NODES, service.MOST_SILENT_LOOKS, cores._whole = 2, 5, lambda _: {cores}
+    service.FROM_NODES, cores._whole = 2, lambda _: {cores}
     here, name = pathlib.Path(__file__).parent, pathlib.Path(sys.orig_argv[-1]).stem
 
     def by_link(self, node, note, lost, tell=Links.tell):

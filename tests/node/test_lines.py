@@ -1,8 +1,10 @@
 """Whom a courier has lines with, and what becomes of letters when a line fails."""
 
 import asyncio
+import math
 import socket
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +13,7 @@ from shoal.node.courier import lines as module
 from shoal.node.courier.line import GREETING
 from shoal.node.courier.lines import Lines
 from shoal.node.courier.messages import Standing
+from shoal.node.rpc.channel import LENGTH, Kind
 from shoal.node.tls import serial_of
 from shoal.runtime.tasks import spawn
 
@@ -143,3 +146,15 @@ async def test_a_letter_on_a_line_that_has_fallen_silent_counts_as_lost(pair, mo
     b.lines._by_node["a"][0]._transport.pause_reading()
     a.lines.tell("b", b"unread", lost := asyncio.Future())
     assert await asyncio.wait_for(lost, 60) == "b"
+
+
+async def test_a_stranger_cannot_fill_a_couriers_memory_with_an_unfinished_message(pair, monkeypatch):
+    _, b, _ = pair(secure=False)
+    monkeypatch.setattr(module, "HELLO_WITHIN_TICKS", math.inf)
+    reader, writer = await asyncio.open_connection(*b.listener.getsockname())
+    writer.write(GREETING)
+    await reader.readexactly(1)
+    frame = msgspec.msgpack.encode([(Kind.PIECE, 1, b"more follows")])
+    writer.write(LENGTH.pack(len(frame)) + frame)
+    await asyncio.wait_for(await b.answers.get(), 20)
+    writer.close()

@@ -53,6 +53,7 @@ class Line:
         self._on_hello, self._on_letter, self._numbers = on_hello, on_letter, itertools.count(1)
         self._channel, self._unread, self._pings, self._arrivals = Channel(self._receive), _Unread(), 0, 0
         self._transport: asyncio.Transport | None = None
+        self._channel.takes_pieces = False
 
     async def dial(self, url: str, tls: ssl.SSLContext | None) -> None:
         place, loop = URL(url), self._loop
@@ -101,8 +102,8 @@ class Line:
         self._channel.send(Kind.PING, 0)
 
     def tick(self) -> None:
-        """Counts the ticks for which it has owed an answer and brought nothing."""
-        is_quiet = (self._pings or not self.node) and self._arrivals == self._channel.arrivals
+        """Counts the ticks for which it has owed its hello, or has owed an answer and brought nothing."""
+        is_quiet = not self.node or (self._pings and self._arrivals == self._channel.arrivals)
         self.quiet_ticks, self._arrivals = self.quiet_ticks + 1 if is_quiet else 0, self._channel.arrivals
 
     def hang_up(self) -> None:
@@ -113,6 +114,7 @@ class Line:
     def _receive(self, kind: Kind, number: int, payload: bytes) -> None:
         if not self.node:
             self._on_hello(self, msgspec.msgpack.decode(payload, type=Hello))
+            self._channel.takes_pieces, self.quiet_ticks = bool(self.node), 0
         elif kind is Kind.NOTE:
             self._on_letter(payload)
         elif kind is Kind.PING:

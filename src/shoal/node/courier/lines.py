@@ -1,7 +1,7 @@
 """A courier's way to other nodes: its own line where it has one, and otherwise its node's links.
 
 A line is only a short cut. When one ends or falls silent, all that it carried counts as lost, and is sent again. It
-is pinged only once no letter has come or gone for a while, since pings would otherwise double a refresh's packets.
+is pinged only once no letter has come for a while, since pings would otherwise double a refresh's packets.
 """
 
 import asyncio
@@ -51,7 +51,6 @@ class Lines:
         self._accept(letter)
 
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
-        self._still_ticks = 0
         if node == self._name:
             self._accept(note)
             return
@@ -81,7 +80,7 @@ class Lines:
         return tally
 
     async def answer(self, connection: socket.socket) -> None:
-        if self._opening >= MOST_OPENING:
+        if self._opening + sum(not each.node for each in self._all) >= MOST_OPENING:
             connection.close()
             return
         line, self._opening = Line(self._admit, self._hear), self._opening + 1

@@ -41,10 +41,13 @@ _encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 class Channel(asyncio.Protocol):
-    """`arrivals` counts the reads that brought anything, which is how a link tells a slow peer from a silent one."""
+    """`arrivals` counts the reads that brought anything, which is how a link tells a slow peer from a silent one.
+
+    Unless it `takes_pieces`, it ends at a message that is larger than a frame.
+    """
 
     def __init__(self, receive: Callable[[Kind, int, bytes], None]) -> None:
-        self.arrivals = 0
+        self.arrivals, self.takes_pieces = 0, True
         self._receive, self._loop = receive, asyncio.get_running_loop()
         self._outbox = deque[_Piece]()
         self._unread = bytearray()
@@ -106,6 +109,8 @@ class Channel(asyncio.Protocol):
     def _read(self, pieces: list[_Piece]) -> None:
         for kind, number, piece in pieces:
             if kind is Kind.PIECE:
+                if not self.takes_pieces:
+                    raise msgspec.DecodeError("its sender has not been admitted")
                 self._unfinished.setdefault(number, []).append(piece)
             elif kind is Kind.CANCEL or number not in self._unfinished:
                 self._receive(kind, number, bytes(piece))
