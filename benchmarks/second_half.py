@@ -176,6 +176,7 @@ def record(flags):
         save((index, screened, scaled), flags.folder / f"{team.seat}.seat")
 
     run_threads(flags.seats, flags.cores, table_of, first_half)
+    print(f"Saved {flags.seats} seats in {flags.folder}.")
 
 
 def _saved_once(name, step):

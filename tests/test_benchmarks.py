@@ -58,6 +58,7 @@ TINY = {
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
     "search": "lane --hours 1 --users 100 --lag 1",
+    "second_half": "seats --record --seats 2 --users 300 --cores 1",
     "segments": "--users 60000",
     "row_index": "--users 60000 --fts5 1",
     "sightings": "--users 100",
