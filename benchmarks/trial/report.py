@@ -43,8 +43,14 @@ CAUGHT_UP_S = 5
 
 
 def lines_of(path, shape):
-    """The last line may have been half written when the file was copied."""
-    return msgspec.json.Decoder(shape).decode_lines(path.read_bytes().rpartition(b"\n")[0]) if path.exists() else []
+    """A line may have been half written when the file was copied, or when its writer was killed."""
+    decode, entries = msgspec.json.Decoder(shape).decode, []
+    for line in path.read_bytes().split(b"\n")[:-1] if path.exists() else ():
+        try:
+            entries.append(decode(line))
+        except msgspec.DecodeError:
+            print(f"A line of {path} is damaged, and is left out.")
+    return entries
 
 
 def cpu_s(spans):
