@@ -31,6 +31,23 @@ def zone_of(name):
     return int(name[1:]) % ZONES
 
 
+def _reserved(count, ports, locks):
+    """Nothing holds a port until `shoal up` takes it again. So these are none that it or the kernel would give another.
+
+    Other callers keep off them for as long as the `locks` are open.
+    """
+    found = []
+    for port in range(61_000, 65_536):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as lock:
+            lock.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0shoal-far-apart-{port}")
+            if ports.take(port):
+                found.append(port)
+                locks.push(lock.pop_all())
+        if len(found) == count:
+            return found
+    raise OSError("too few ports are free")
+
+
 @contextlib.contextmanager
 def far_apart(directory, nodes, etcd, round_trips_ms=ROUND_TRIPS_MS, **given):
     """Makes a cluster's folder, for `shoal up` to resume. The round trips are of zones 0 and 1, 0 and 2, 1 and 2."""
@@ -57,9 +74,11 @@ def far_apart(directory, nodes, etcd, round_trips_ms=ROUND_TRIPS_MS, **given):
 
     layout = LocalFolder(directory)
     layout.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    locks = contextlib.ExitStack()
     with Ports() as ports:
-        urls = [member.url for member in local_members(layout.etcd, ports.take_free(PORTS_NEEDED))] if etcd else []
-        configs = layout.create(ports.take_free(nodes), settings_for(nodes, **given), urls)
+        members = local_members(layout.etcd, _reserved(PORTS_NEEDED, ports, locks)) if etcd else []
+        urls = [member.url for member in members]
+        configs = layout.create(_reserved(nodes, ports, locks), settings_for(nodes, **given), urls)
         founders = [to_node(config) for config in configs]
         ledgers = [[to_etcd(zone, *member) for member in enumerate(urls)] for zone in range(ZONES)]
     for config in configs:
@@ -71,6 +90,7 @@ def far_apart(directory, nodes, etcd, round_trips_ms=ROUND_TRIPS_MS, **given):
         yield
     finally:
         proxy.kill()
+        locks.close()
         for listener, *_ in doors:
             listener.close()
 
