@@ -2,6 +2,7 @@
 
 Each entry records one bug, its cause and its fix. [The design decisions](../README.md) are listed apart.
 
+- [Very loud talkers in a live event were a group (open)](loud-talkers-in-an-event-were-a-group.md)
 - [A stranger could fill a courier's memory](a-stranger-filled-a-couriers-memory.md)
 - [After a backlog, a small node refused nearly every query for good](a-backlog-starves-queries-of-memory.md)
 - [A backup could not be updated after a second restore](a-backup-could-not-be-updated-after-a-second-restore.md)

@@ -8,6 +8,6 @@ The first rule is older, but our own change had made it far worse: once seats ou
 
 **Fix.** A refresh of 32 seats or more keeps its spares whoever sheds work. Beside a seat that has a courier, timers may run eight times as late before that counts as a shortage.
 
-**Still open.** In a smaller team, a node that begins to shed still stops a spare that is ahead of its seat's first node.
+**Still open.** In a smaller team, a node that begins to shed still stops a spare that is ahead of its seat's first node. A test of that is expected to fail.
 
 **Test.** `test_a_large_refresh_keeps_its_spares_although_every_node_sheds_work` failed before the fix. No test covers the timers' allowance.

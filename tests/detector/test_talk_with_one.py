@@ -55,3 +55,10 @@ def test_spam_that_begins_like_an_address_is_a_group(form, people, lines, rooms,
         words = [form, *chat.filler(), *chat.filler()]
         chat.say(person, chat.random.uniform(0, seconds), words, chat.rooms[place % rooms])
     assert best_f1(set(crew), central(chat.table()).groups) >= 0.95
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a name with no sign of an address looks like one that is pushed"
+)
+def test_nor_are_people_who_only_name_one_person():
+    assert not central(addressing(0, form="marlowe77")[0]).groups

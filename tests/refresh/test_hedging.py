@@ -457,3 +457,11 @@ def test_no_node_polls_more_than_its_row_and_column():
     cluster = Cluster(100)
     polls = cluster.play(cluster.timed) / 0.15 + 2
     assert max(cluster.calls.values()) <= 21 * polls
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a large refresh outlasts shedding")
+def test_a_small_refresh_keeps_a_spare_that_is_ahead_when_its_node_begins_to_shed():
+    cluster = Cluster(20)
+    cluster.pace["n4"] = 30
+    cluster.loop.after(2.2, cluster.shedding.update, cluster.names)
+    assert cluster.play(cluster.timed) < 3 * CALM_S

@@ -145,3 +145,9 @@ def test_a_side_line_is_not_the_script_although_the_scam_has_two_wordings(others
     core = [[reworded, RAFFLE]] * others + [[SCAM, RAFFLE]] * (20 - others)
     assert not has_posted(core, [RAFFLE] * 3)
     assert has_posted(core, [SCAM, RAFFLE]) and has_posted(core, [reworded, RAFFLE])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no line is a staple, so any one is enough")
+def test_nor_if_the_side_line_has_two_wordings_too():
+    reworded, joining = "crypto wallet payout today https://gifts.example/claim", "count me among tonight's players"
+    assert not has_posted([[reworded, RAFFLE]] * 10 + [[SCAM, joining]] * 10, [RAFFLE] * 3)
