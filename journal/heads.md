@@ -1,5 +1,9 @@
 # The heads, and the rest of a refresh's second half
 
+**The heads' part was taken back, and the rest of this entry stands.** Its code is at 1ec5ffc5. On 400 machines the raid's refresh never finished. Each head took an excerpt of 8 MB, well within its limit of messages,
+and then needed over 10 s and 2.4 GB, since quoters are read with a row of tokens for every candidate that a message matches. The heads ran out of memory, and so did their mates.
+The replay had seats of 1,500 users and no event's chat at full size, and no test had more. A limit would have to count acts and not messages. A large tail runs on all seats again, so the raid's "after" rows below no longer hold.
+
 ## The problem
 
 On 400 one-core machines a live event's refresh had 59 or 63 hops against 41. The root refuses a great raid's excerpt, so quoters, the judge and the figures ran on all seats, in 22 hops that each waited for the slowest.

@@ -1,4 +1,4 @@
-"""The root or the heads may finish a search from an excerpt. The result is the same, and the excerpt holds no text."""
+"""The root may finish a search from an excerpt. The result is the same, and the excerpt is small and holds no text."""
 
 import functools
 
@@ -6,22 +6,17 @@ import numpy as np
 import pytest
 
 from shoal.collectives import codec
-from shoal.collectives.star import Star
-from shoal.collectives.threads import run_team
 from shoal.detector import tail
-from shoal.detector.detect import detect
-from shoal.records.record import stable_hashes
 from tests.support.bystanders import flooded
-from tests.support.chat import PERIOD, Chat, central, spread
+from tests.support.chat import Chat, central, spread
 from training.scenes import scene
 
 SEATS = tail.FEWEST_LANES
-ROWS = Star(((0, 3), (1, 4), (2, 5)), (0, 1, 2, 3, 4, 5, 0, 4))
 
 
 @pytest.fixture
 def opened(monkeypatch):
-    """The excerpts that the root or the heads finished from."""
+    """The excerpts that the root finished from."""
     excerpts, open_ = [], tail.Excerpt.opened
     monkeypatch.setattr(tail.Excerpt, "opened", lambda self, like: excerpts.append(self) or open_(self, like))
     return excerpts
@@ -80,48 +75,12 @@ def test_with_too_many_messages_the_seats_finish(bound, value, opened, monkeypat
     assert opened == []
 
 
-@pytest.fixture
-def by_heads(monkeypatch):
-    for name, value in ("FEWEST_A_HEAD", 2), ("MOST_SHARE", 100), ("MOST_MESSAGES", 0):
+@pytest.mark.parametrize(("largest_team", "is_taken"), [(SEATS, True), (1, False)])
+def test_the_root_of_a_large_team_takes_more_messages_up_to_a_limit(largest_team, is_taken, opened, monkeypatch):
+    for name, value in ("MOST_MESSAGES", 400), ("LARGE_TEAM", 1), ("LARGEST_TEAM", largest_team):
         monkeypatch.setattr(tail, name, value)
-
-
-def in_rows(table, question=PERIOD, root=0, cores=1):
-    """The findings and hops of eight seats in three rows."""
-    size = len(ROWS.homes) * cores
-    seat = (stable_hashes(table.names) % np.uint64(size))[table.user]
-
-    def work(team):
-        return detect(table.take(np.flatnonzero(seat == team.seat)), question, team), team.hops
-
-    return run_team(size, work, root=root, star=ROWS, cores=cores)[root]
-
-
-@pytest.mark.parametrize(("seed", "root", "cores"), [(900_003, 0, 1), (900_011, 7, 1), (900_011, 8, 2)])
-def test_the_heads_finish_together_what_is_too_much_for_the_root(seed, root, cores, opened, by_heads):
-    stage = scene(seed, [])
-    findings, _ = in_rows(table := stage.table(), stage.question, root, cores)
-    assert findings.rejected and said(findings) == said(central(table, stage.question))
-    assert len(opened) >= 3
-
-
-def test_each_way_to_finish_finds_the_same_and_the_heads_spare_hops(opened, by_heads, monkeypatch):
-    hops, expected = [], said(central(crews()))
-    for on_root, at_a_head, finishers in (100_000, 100_000, 1), (400, 100_000, 3), (400, 100, 0):
-        monkeypatch.setattr(tail, "MOST_MESSAGES", on_root)
-        monkeypatch.setattr(tail, "MOST_AT_A_HEAD", at_a_head)
-        opened.clear()
-        findings, its_hops = in_rows(crews())
-        assert (said(findings), len(opened)) == (expected, finishers)
-        hops.append(its_hops)
-    assert np.diff(hops).tolist() == [9, 12]
-
-
-def test_a_head_whose_row_has_nobody_takes_part(opened, by_heads):
-    tables = [crews(), *[crews().take([])] * 7]
-    findings = run_team(8, lambda team: detect(tables[team.seat], PERIOD, team), star=ROWS)[0]
-    assert said(findings) == said(central(crews()))
-    assert sorted(each.size > 0 for each in opened) == [False, False, True]
+    assert said(spread(crews(), SEATS)[0]) == said(central(crews()))
+    assert len(opened) == is_taken
 
 
 @pytest.mark.parametrize("share", [0.15, 0.22, 0.6])

@@ -13,7 +13,6 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import Keys
 from shoal.collectives import codec
 from shoal.collectives.all_to_all import AllToAll, Split
-from shoal.collectives.heads import through_heads
 from shoal.collectives.keyed_sum import Answer, Ask, KeyedRequest
 from shoal.collectives.passenger import Asks, Passenger, Shared
 from shoal.collectives.star import Star
@@ -51,7 +50,7 @@ class Team:
 
     def __init__(
         self,
-        post: Post | Wire,
+        post: Post,
         seat: int,
         lanes: Sequence[int],
         size: int,
@@ -68,8 +67,7 @@ class Team:
         """How much work each of the job's bounds has left out."""
         self.passenger: Passenger[Any] | None = None
         """It rides in the next rounds that suit it."""
-        self._wire = post if isinstance(post, Wire) else Wire(post, seat, cores)
-        self._star = star or Star.of(size // cores)
+        self._wire, self._star = Wire(post, seat, cores), star or Star.of(size // cores)
         self._branch, self._hops = self._star.branch(root, seat, cores), AllToAll(self._wire, self._star)
         self._heads = AllToAll(self._wire, self._star.narrowed(1))
         homes, children = self._star.homes, self._star.branch(root, root, cores).children
@@ -90,12 +88,6 @@ class Team:
     def helpers(self) -> int:
         """The root, its siblings, and the reducers of its row and column."""
         return 1 + len(self._helpers)
-
-    @functools.cached_property
-    def heads(self) -> list[int]:
-        """The root, and the first processes of the other reducers in its column."""
-        cores, column = self._wire.cores, self._star.places()[self.root // self._wire.cores][1]
-        return list(dict.fromkeys([self.root, *(row[column] * cores for row in self._star.rows)]))
 
     @property
     def hops(self) -> int:
@@ -202,16 +194,6 @@ class Team:
         given = self._wire.swap((), (), [self.root] * is_helper)
         self._wire.swap([self.root] * is_helper, map(work, given), ())
         return []
-
-    def among_heads(self, part: T, merge: Callable[[list[T]], T], finish: Callable[[T, "Team"], R]) -> R:
-        """Each of the `heads` merges its row's parts, and runs `finish` in a team of just those. Its row gets that."""
-        ranks = range(len(self.heads))
-        column = Star(tuple((rank,) for rank in ranks), tuple(ranks))
-
-        def together(whole: T, wire: Wire) -> R:
-            return finish(whole, Team(wire, wire.seat, ranks, len(ranks), 0, column))
-
-        return cast(R, through_heads(self._wire, self._branch, self.heads, part, merge, together))
 
     def shared(
         self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R], most: int = MOST_SHARES

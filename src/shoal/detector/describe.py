@@ -46,7 +46,7 @@ def describe(
 ) -> tuple[dict[int, Group], list[Rejected]] | None:
     """Groups strongest first, by their places in `found`, and rejections in their order. None except on the root."""
     counts = [_counts(index, one) for one in found]
-    each = (_part(index, one, at >= len(found)) for at, one in enumerate(found + rejected))
+    each = (_part(index, one, at >= len(found), team.is_root) for at, one in enumerate(found + rejected))
     own = {at: part for at, part in enumerate(each) if part}
     if (whole := team.collect((np.concatenate([np.zeros(0, np.int64), *counts]), own), _merged)) is None:
         return None
@@ -71,11 +71,11 @@ def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
     return any(len(people & members) > SAME_GROUP * len(people) for members in campaigns)
 
 
-def _part(index: Index, found: Found, is_rejected: bool) -> _Part | None:
+def _part(index: Index, found: Found, is_rejected: bool, is_root: bool) -> _Part | None:
     verdict, acts, reasons = found.verdict, found.acts, list[str]()
     if is_rejected and len(verdict.features):
         reasons = judge().reasons(verdict.features, reported=False)
-    elif is_rejected:
+    elif is_rejected and is_root:
         reasons = list(found.reasons)
     if not (len(acts) or reasons):
         return None

@@ -1,9 +1,8 @@
 """The end of a search, in which only the candidates' people matter: quoters, the judge, and the groups' figures.
 
-Those steps take six round trips through the team. So each seat sends the head of its row an excerpt of its index, with
-just those people's messages as hashes. No name or text is in it. The root runs the same steps alone on a small one, and
-the heads run them together on a large one. If it is too large for them, the steps run on the seats. The groups are the
-same in each way. See journal/fewer-rounds.md and journal/heads.md.
+Those steps take six round trips through the team. So each seat sends the root an excerpt of its index, with just those
+people's messages as hashes, and the root runs the same steps alone. No name or text is in it. If they have too many
+messages, the steps run on the seats. The groups are the same either way. See journal/fewer-rounds.md.
 """
 
 from collections.abc import Sequence
@@ -30,17 +29,16 @@ from shoal.detector.screen.entries import Entries
 FEWEST_LANES = 6
 """Fewer seats wait so little for each other that they finish sooner between them."""
 MOST_MESSAGES = 100_000
-"""With more, the root alone takes longer than the round trips would."""
-MOST_AT_A_HEAD = 200_000
-"""With more, the heads take longer than the round trips through all seats would."""
-FEWEST_A_HEAD = 5
-"""With fewer seats for each head, the heads gain nothing by leaving the others out."""
-ROWS_UNEVENNESS = 3
-"""A head that has so many times its due of the root's limit keeps its excerpt, since the root would not use it."""
+"""With more, the root alone takes longer than the round trips would. No candidate may have more acts in any team."""
+LARGE_TEAM, LARGEST_TEAM = 80, 400
+"""Between these lanes the root takes more messages in proportion, since a round trip waits for more machines.
+
+The other talk of a live event's members is most of its excerpt, and costs the root far less than acts do.
+"""
 MOST_SHARE = 0.2
 """No seat sends more of its messages than this, so that no node gets much of a small network's chat or a flood's."""
 UNEVENNESS = 10
-"""Nor does it send more than so many times its due of the most that the heads take."""
+"""Nor does it send more than so many times its due of the most that the root takes."""
 
 _OF_TABLE = "id", "ts", "text"
 _OF_INDEX = "bin", "length", "room", "room_size", "room_speakers", "in_room", "copied"
@@ -89,15 +87,10 @@ class Excerpt(NamedTuple):
     @classmethod
     def joined(cls, parts: Sequence[Any], most: float) -> "Excerpt | None":
         """None if any part is, or if they have over so many messages."""
-        if not all(parts) or sum(cls._make(each).size for each in parts) > most:
+        if not all(parts) or sum(seats[1].sum() for seats, *_ in parts) > most:
             return None
         *tables, sums = (zip(*each, strict=True) for each in zip(*parts, strict=True))
         return cls._make([*(list(map(np.concatenate, table)) for table in tables), [add(list(each)) for each in sums]])
-
-    @property
-    def size(self) -> int:
-        """In messages."""
-        return int(self.seats[1].sum())
 
     def opened(self, like: LastMatching) -> LastMatching:
         """As a seat would have it that held just these people. What all seats know is taken from `like`."""
@@ -141,39 +134,26 @@ class Excerpt(NamedTuple):
 
 def settled(last: LastMatching, team: Team) -> Candidates:
     """A collective operation. What comes of the candidates, wherever that is worked out."""
-    together = len(team.lanes) >= FEWEST_A_HEAD * len(team.heads)
-    at_a_head, in_all = (MOST_AT_A_HEAD, MOST_AT_A_HEAD * len(team.heads)) if together else (MOST_MESSAGES,) * 2
-    if len(team.lanes) >= FEWEST_LANES and len(last.signatures.key) and not _is_surely_too_large(last, in_all):
+    if len(team.lanes) >= FEWEST_LANES and len(last.signatures.key) and not _is_surely_too_large(last):
         with team.phase("confirm", "evidence"):
             posted = union(last.posts.marked.message, last.posts.of_lines.message)
             messages = _all_of_their_senders(last.candidates.index, posted)
-            own = Excerpt.of(last, posted, messages, team.seat) if _may_send(messages, last, in_all) else None
-            finish = partial(_finished, like=last, seat=team.seat, may_share=together)
-            if told := team.among_heads(own, partial(Excerpt.joined, most=at_a_head), finish):
+            most = MOST_MESSAGES * max(1, min(len(team.lanes), LARGEST_TEAM) / LARGE_TEAM)
+            own = Excerpt.of(last, posted, messages, team.seat) if _may_send(messages, last, most) else None
+            joined = partial(Excerpt.joined, most=most)
+            if told := team.combine(own, joined, lambda whole: whole and _told(whole, last)):
                 return _heard(told, messages, last.fit, team.seat)
     return _settled_by(team, last)
-
-
-def _finished(own: Excerpt | None, heads: Team, like: LastMatching, seat: int, may_share: bool) -> list[Any] | None:
-    """What a head tells its row. They all take one way, which they settle in the hop that brings the root theirs."""
-    size = own.size if own else 0
-    is_sent = bool(own) and (not may_share or size * heads.size <= ROWS_UNEVENNESS * MOST_MESSAGES)
-    counts = np.array([size, not own, not is_sent], np.int64)
-    parts, (in_all, missing, kept) = heads.exchange_and_agree({heads.root: [own] * is_sent}, counts, add)
-    if not kept and in_all <= MOST_MESSAGES:
-        whole = Excerpt.joined(parts, in_all) if heads.is_root else None
-        return heads.broadcast(whole and _told(whole, like, Team.solo(), seat))
-    return _told(own, like, heads, seat) if own and may_share and not missing else None
 
 
 def _settled_by(team: Team, last: LastMatching) -> Candidates:
     return campaigns(last.candidates.index, last.judged(team), judge().threshold, team)
 
 
-def _is_surely_too_large(last: LastMatching, most: float) -> bool:
+def _is_surely_too_large(last: LastMatching) -> bool:
     """Every seat can tell a flood from its signature, which spares the round trip that would find it out."""
     acts = last.signatures.size * last.signatures.rates.sum(1, dtype=np.float64)
-    return bool(acts.max() > min(most, MOST_SHARE * last.candidates.index.totals.messages))
+    return bool(acts.max() > min(MOST_MESSAGES, MOST_SHARE * last.candidates.index.totals.messages))
 
 
 def _may_send(messages: Array, last: LastMatching, most: float) -> bool:
@@ -186,20 +166,20 @@ def _all_of_their_senders(index: Index, messages: Array) -> Array:
     return ranges(index.user.searchsorted(users), index.activity[users])
 
 
-def _told(excerpt: Excerpt, like: LastMatching, team: Team, seat: int) -> list[Any]:
-    """For the excerpt's seats. It has the reasons of the rejections that this `seat` judged, and not their features."""
-    found, rejected, _, quotations = _settled_by(team, excerpt.opened(like))
-    reasons, features = [list(one.reasons) for one in found], (one.verdict.features for one in rejected)
-    reasons += [judge().reasons(each, reported=False) if len(each) else [] for each in features]
+def _told(excerpt: Excerpt, like: LastMatching) -> list[Any]:
+    """What the root tells the seats. It gives the rejections' reasons, so that their features need not travel."""
+    found, rejected, _, quotations = _settled_by(Team.solo(), excerpt.opened(like))
+    reasons = [list(one.reasons) for one in found]
+    reasons += [judge().reasons(one.verdict.features, reported=False) for one in rejected]
     every = found + rejected
     verdicts = [verdict.for_others() for one in every for verdict in (one.verdict, *one.parts)]
     acts = np.concatenate([number << 32 | each for number, each in enumerate([quotations, *(e.acts for e in every)])])
-    return [excerpt.seats[:2], as_columns(verdicts), [len(one.parts) for one in every], reasons, acts, seat]
+    return [excerpt.seats[:2], as_columns(verdicts), [len(one.parts) for one in every], reasons, acts]
 
 
 def _heard(told: list[Any], messages: Array, fit: float, seat: int) -> Candidates:
     """With this seat's acts, of the `messages` that it sent."""
-    (seats, counts), columns, parts, reasons, acts, teller = told
+    (seats, counts), columns, parts, reasons, acts = told
     first, verdicts = counts[: seats.tolist().index(seat)].sum(), iter(from_columns(columns))
     number, place = np.divmod(acts, 1 << 32)
     is_own = (place >= first) & (place < first + len(messages))
@@ -208,5 +188,4 @@ def _heard(told: list[Any], messages: Array, fit: float, seat: int) -> Candidate
     each = zip(parts, own, reasons, strict=True)
     every = [Found(next(verdicts), list(islice(verdicts, count)), its, why) for count, its, why in each]
     found, rejected = ([one for one in every if one.verdict.rejected == side] for side in (False, True))
-    rejected = rejected if seat == teller else [replace(one, reasons=()) for one in rejected]
     return Candidates(found, rejected, fit, quotations)

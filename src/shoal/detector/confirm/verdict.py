@@ -194,7 +194,7 @@ def _strength(profile: Profile) -> float:
 class Found:
     """The `verdict` stands for all its `parts`. `acts` are this seat's.
 
-    A campaign has its `reasons`. A rejection has them on one seat, if its features are on none.
+    A campaign has its `reasons`. A rejection has them if its features are on no seat.
     """
 
     verdict: Verdict
