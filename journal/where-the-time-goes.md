@@ -446,7 +446,7 @@ The trial on six machines found a fault in the driver: it had not synced the hos
 
 ## The release with a result every 30 s
 
-This ran on the release's own source, on 400 other Zen 5 machines. [The performance page](../docs/performance.md#a-result-every-30-s) has its checks. The 24 two-core machines were not run again, for want of time, so the fifth question had to wait for [a run of its own](#the-release-on-24-machines).
+This ran on the release's own source, on 400 other Zen 5 machines. The 24 two-core machines were not run again, for want of time, so the fifth question had to wait for [a run of its own](#the-release-on-24-machines).
 
 This is a steady refresh of 13.9 s, beside a median of 14.0. **The limit is about 2.7 s**: the grace, 0.64 s for the members' CPU spread over 400 cores, and 0.1 s to move 4.0 MB in and out of each machine. So it took five times the limit.
 The uses are the mean seconds of the first 90% of members to finish each phase.
@@ -480,6 +480,21 @@ That one had 13% stolen, and its member needed 1.5 s of CPU where the median nee
 | An account | 22 | 36 |
 | A search | 38 to 44 | Over 60 |
 | A query of a room | Over 60 | Over 60 |
+
+### Its checks
+
+Every first result was checked against the truth. The first eight lacked some of the backlog, and called no relay complete. The earliest also listed missing windows, and three that had under a third of their messages each had two false groups.
+The other 56 were within 0.11%, and none had a false group or a missing window. F1 was 0.96 to 1.0 for plain groups and 0.88 to 1.0 for hard ones. Two reissues were checked, and were exact.
+All 31 attacks were found with exactly their members. Their alerts came after 35 to 200 s, with a median of 65 s, and that of the raid of 100,000 after 99 s.
+
+None of 4.4 billion sightings was rejected, and the largest node took 3.3 GiB. A steady refresh sends 1.6 GB.
+
+| Acknowledgements, s | Half | 99% | The slowest |
+|---|---|---|---|
+| Steady | 1.7 | 6.2 | 7.5 |
+| In the event | 3.8 | 11 | 117 |
+
+`shoal verify` agreed with a version of 45 million messages, in every count and member. On eight cores it took 296 s, of which 90 were for fetching, with 19 GB of `TMPDIR` and about 15 GB of memory. The way that it unites late copies has changed since, and was not timed again.
 
 ### What the last changes gained
 
@@ -701,10 +716,121 @@ Couriers, fewer and smaller rounds, a row index that pauses, a backlog that stan
 2. In the slow refreshes, which seat or step holds the critical path, on what machine, and for what does it wait?
 3. Do couriers and their lines stay up through the faults, and is every answer still right?
 
+## Couriers and the leaner refresh, on busy hosts
+
+Two builds ran on the same 400 machines, with Debian's Python 3.11.2, 2,000,000 users, a result every 30 s and `--probe`. Together they took 359 core-hours. The times are seconds after the period's end.
+
+**These hosts were the worst so far, so the run does not show what the changes gain when steady.** The mean machine had 9% stolen, against 2% in the steady periods of the run before and 5% in the release's, and one in ten had 16%. Single machines lost 60% to 75% for a second at a time.
+About three had no idle time at all, although their load was ordinary. We did not run the old build here.
+
+### The first build, 33b95e6e, which failed
+
+It had seed 61873, and was stopped after eleven minutes. Its nine results after the backlog were within 0.15% of the truth, and none of its results had a false group.
+
+| Scene | Lag of each refresh, s |
+|---|---|
+| The start and the backlog | 17.0, 8.6, 10.6, 22.2, 10.2, 10.4, 13.5, 29.3, 16.0, 26.7, 33.6 |
+| Steady, beside the rest of the backlog | 51.1, 57.2, 66.2, none, 21.2, 16.7, 10.2, 11.8 |
+| A node is frozen, and a steady period | 19.9, and 12.9 |
+
+[Shedding stopped the spares](bugs/shedding-stopped-the-spares.md) that carried the slowest machines' seats, and [a starting node drowned in handshakes](bugs/starting-node-drowned-in-handshakes.md). A rehearsal on three local nodes had shown neither.
+
+### Every refresh, at bbf4fcb2
+
+This build mends both, and had seed 52919. All nodes but one were up after 53 s. [The performance page](../docs/performance.md#a-result-every-30-s) has the checks and the analysts' calls.
+
+| Scene | Lag of each refresh, s |
+|---|---|
+| The start and the backlog | 9.2, 9.9, 9.9, 6.5, 10.1, 9.4, 10.0, 11.8, 17.3, 14.1, 11.6, 11.7, 15.8 |
+| Steady, while the relays that were still behind fell from 181 to about ten | 16.9, 15.8, 13.0, 16.3, 33.3, 11.8, 11.0, 12.7 |
+| A node is frozen, and a steady period | 33.4, and 17.6 |
+| A node is killed, and a steady period | 35.2, and 17.6 |
+| The lead is killed, and a steady period | 13.8, and 10.9 |
+| Beside 25 analysts, and two steady periods | 14.9, 37.6, and 18.8, 11.0 |
+| A zone is frozen, and three more periods | 69.5, and none, 19.1, 14.2 |
+| The event's first seven minutes | 13.8, 15.3, 12.4, 14.9, 14.7, 26.8, 15.7, 13.1, 12.9, 15.8, 15.3, 16.0, 15.5, 18.2 |
+| Its raid, with a node killed in the first period | None in 220 s |
+| After all nodes were restarted, with the raid's last steps on every seat | 158.9 and 76.9, and none for the other periods |
+
+### A median steady refresh
+
+It took 13.0 s, with 45 million messages, 50 hops and 1.6 GB. **The limit is about 2.7 s**: the grace, 0.56 s for the members' CPU spread over 400 cores, and 0.1 s to move 4 MB in and out of each machine.
+The uses are the mean seconds of the first 90% of members to finish each phase.
+
+| Phase | Half had finished | 90% | The last | Computing | Encoding and sending | Queued for the core | Disk or stolen | Waiting for payloads |
+|---|---|---|---|---|---|---|---|---|
+| The close | 2.26 | 2.71 | 3.56 | | | | | |
+| Sealing and reading | 3.12 | 3.61 | 5.70 | 0.02 | | 0.01 | | |
+| People, clocks and counting | 7.64 | 7.69 | 8.02 | 0.22 | 0.01 | 0.12 | 0.01 | 4.13 |
+| Index | 8.29 | 8.33 | 8.39 | 0.02 | 0.02 | 0.03 | 0.00 | 0.57 |
+| Screen | 9.27 | 9.32 | 9.50 | 0.12 | 0.05 | 0.12 | 0.01 | 0.68 |
+| Scale | 9.74 | 9.78 | 9.83 | 0.02 | 0.01 | 0.02 | 0.00 | 0.41 |
+| Tucker3 | 10.20 | 10.24 | 10.35 | 0.01 | 0.00 | 0.01 | 0.00 | 0.44 |
+| Confirm | 11.62 | 11.66 | 11.72 | 0.04 | 0.01 | 0.04 | 0.00 | 1.32 |
+| Describe and name | 11.64 | 11.69 | 11.90 | 0.01 | 0.00 | 0.01 | 0.00 | 0.00 |
+| Published, and read by the client | | | 12.64, 13.00 | | | | | |
+
+The mean machine was idle for 39% of that time, and spent 23% in the node's own process, 4% in its relay and 1% on the disk. The critical path began at 5.7 s, and had 1.2 s of members' CPU, 2.9 s of members without a core, and 2.2 s of payloads on their way.
+
+**The last to read was a mate of one of the slowest machines.** That was so in most refreshes, even where the mate was half idle, so we take it to wait for the slow node while sealing. Of the five machines that held the path longest, one ran two seats and three had 20% to 31% stolen.
+Relays were still sending backlog, so each seat also made about 20 tables of late records after the close, one by one. Without backlog the median seat had read at 2.3 s.
+
+### The event's worst before its raid
+
+It took 26.8 s, three minutes into the event, with 54 million messages, 53 hops and 2.0 GB. **Its limit is about 2.9 s**, counted in the same way.
+
+| Phase | Half had finished | 90% | The last | Computing | Encoding and sending | Queued for the core | Disk or stolen | Waiting for payloads |
+|---|---|---|---|---|---|---|---|---|
+| The close | 2.08 | 2.17 | 5.69 | | | | | |
+| Sealing and reading | 2.40 | 2.77 | 16.45 | 0.02 | | 0.01 | | |
+| People, clocks and counting | 18.33 | 18.39 | 18.51 | 0.23 | 0.01 | 0.14 | 0.02 | 15.37 |
+| Index | 18.90 | 18.97 | 19.14 | 0.03 | 0.02 | 0.05 | 0.00 | 0.47 |
+| Screen | 20.38 | 20.46 | 20.69 | 0.15 | 0.05 | 0.17 | 0.02 | 1.08 |
+| Scale | 21.06 | 21.13 | 21.17 | 0.03 | 0.01 | 0.03 | 0.00 | 0.61 |
+| Tucker3 | 22.11 | 22.19 | 22.39 | 0.05 | 0.00 | 0.03 | 0.00 | 0.96 |
+| Confirm | 24.43 | 24.50 | 24.85 | 0.08 | 0.02 | 0.07 | 0.01 | 2.12 |
+| Describe and name | 24.54 | 24.66 | 25.17 | 0.06 | 0.00 | 0.03 | 0.00 | 0.01 |
+| Published, and read by the client | | | 26.06, 26.81 | | | | | |
+
+The mean machine was 40% idle. All waited for one seat, which was the head of a row. Its node had stalled and was marked down, the lead was replaced at 12.9 s, and the mate that did the work began at 16.2 s.
+
+### The raid
+
+**The raid's first refresh never finished.** The 18 heads each used 10 to 12 s of CPU and up to 2.4 GB on the quoters, their nodes were marked down, and their mates went the same way. [That design was taken back](heads.md).
+After 220 s we killed all nodes and started them with the one line changed that lets the heads share a tail. One refresh then reached its last phase, but a new lead had already planned a later one, and it was never published.
+
+The next took 158.9 s, with 83 million messages, 74 hops and 2.5 GB. It began 90 s after the restart, with most relays behind. **Its limit is about 3.6 s.**
+
+| Phase | Half had finished | 90% | The last | Computing | Encoding and sending | Queued for the core | Disk or stolen | Waiting for payloads |
+|---|---|---|---|---|---|---|---|---|
+| Waiting for the plan | 11.42 | 11.58 | 12.59 | | | | | |
+| Sealing and reading | 12.74 | 16.62 | 61.49 | 0.07 | | 0.05 | 0.01 | |
+| People, clocks and counting | 66.70 | 66.78 | 67.14 | 0.67 | 0.03 | 0.55 | 0.06 | 51.46 |
+| Index, screen and scale | 70.68 | 70.79 | 70.92 | 0.27 | 0.09 | 0.29 | 0.03 | 3.28 |
+| Tucker3 | 74.23 | 74.36 | 77.80 | 0.05 | 0.00 | 0.04 | 0.01 | 3.43 |
+| Confirm | 128.13 | 128.22 | 128.68 | 0.15 | 0.05 | 0.17 | 0.02 | 52.83 |
+| Describe and name | 129.31 | 129.43 | 154.27 | 0.07 | 0.00 | 0.05 | 0.01 | 1.03 |
+| Published, and read by the client | | | 157.73, 158.88 | | | | | |
+
+The mean machine was 27% idle. **All waited four times, for 20 to 50 s each, for the seats of two very slow machines.** Each of those seats was begun five times, and up to 25 s passed before a new mate began.
+Mates were stopped in mid-refresh, and the logs say 76 times in those five minutes that a seat gave way for want of memory. We take that for the cause, and did not find why the budget was short.
+
+### The other slow ones
+
+| Refresh | Lag | Why |
+|---|---|---|
+| Steady | 33.3 | A mate ran a slow node's seat from its own draft of the window. At step 111 of 112 it learnt that the window had been sealed with other records, and the refresh began again. |
+| A node frozen, and one killed | 33.4, 35.2 | Both shared a crew with one of the slowest machines, which the crew then needed. 90% of seats had sent their first payload by 2.7 s, and the last did at 26 and 30 s. |
+| Beside analysts | 37.6 | The row index was behind, and outside refreshes the mean machine was 4% idle. Half of the seats had read at 5 s, and the last at 29 s, on nodes whose own processes took up to 57% of the core. |
+| A lost zone | 69.5 | Every seat had sent its first payload by 8.1 s. At 9 s the view marked 142 nodes away, about eight of which were only busy, and their replicas were dismissed. Two of the new ones began only after the zone was back. |
+
+No courier was reported stopped until the raid, when at least four were found hung on nodes that were short of memory. We did not count how many payloads went by their lines.
+
 ## What stands in the way
 
-1. A refresh has 41 rounds, and most wait for the slowest of 400 machines. A member works for 0.6 s and waits for 9. Taking 0.2 s of CPU from every member hardly moved the lag, and a machine with two seats is itself among the slowest.
-2. At 14 s a refresh takes half of its period, so a backlog, a lost zone, analysts or an event each push it past the whole.
-3. A node whose own process has no idle time still carries payloads of the refresh, and can hold it up for 18 s.
-4. [The event](live-event.md#on-real-machines) adds about 20 rounds and doubles the CPU, for as long as a range covers it.
-5. On large nodes, the node's own process limits both intake and the refresh.
+1. **One very slow machine in a crew delays every refresh.** Half of the seats have read by 2.3 to 3.8 s, but the critical path begins at 4 to 9 s. If a second node of that crew is away, it begins at 26 to 29 s. A mate can take over a seat, but sealing and reading still need two of the crew.
+2. **The rounds take 5 to 7 s for 1 s of CPU.** There are about 50 hops, and each waits for whichever machine has just lost its core. A mate that carries a seat ranks below its host's own, and queued for 1 to 4 s.
+3. **A wrong guess costs a whole refresh or more.** A draft that loses is found out only at the end, and a busy node that is marked away loses its replica.
+4. **A raid's range is too much for a mate to hold beside its own seat,** or so its budget of memory says. Its work was dropped even when the refresh depended on it. The raid has yet to be timed without a restart.
+5. **Backlog comes in at 3.5 million sightings a second, on machines that are 40% idle.** It stands still during refreshes, and we have not found what limits it between them. Until it is in and indexed, seats read later and searches scan.
+6. On large nodes, the node's own process limits both intake and the refresh. That was not measured again.
