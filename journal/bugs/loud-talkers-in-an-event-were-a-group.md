@@ -7,3 +7,5 @@ They had sent 268 to 5,111 messages each in 270 s. The same chat with no event r
 
 **To show it,** generate `--users 20000 --seed 5 --messages 180 --relays 400 --seen-by 0.0025 --start 1799623740 --seconds 270 --event 1799623770 --event-seconds 150 --raiders 15000`, and send it to a replay cluster with a result every 60 s and a horizon of 300 s.
 That takes two minutes, so the suite has no test of it. No fix has been tried.
+
+On 400 machines at the ordinary rate, one of the event's 14 results had a false group of 24 on the words "it that to is you i", in the event's rooms. It was gone in the next. We take it for the same bug, but did not try that range on the earlier code.
