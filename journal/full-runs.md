@@ -32,7 +32,7 @@ A model that did not write the change found it stricter, except that the watch i
 | e5eb23cd | 61 | Six tests, because [Debian's Python misread some patterns](bugs/debians-python-misread-links.md). `long-backlog`, because [every refresh evicted the one query](bugs/every-refresh-evicted-the-one-query.md). `folding-beside-erasure-and-backup` passed its 600 s while it was being checked. |
 | f56c9324 | Stopped after 10 | `split`, because [a mate was asked the wrong question](bugs/a-mate-was-asked-the-wrong-question.md). |
 | 42ec9d7e | 42 | `small-rolling-upgrade`, because [reissues stopped](bugs/reissues-stopped-after-an-upgrade.md). `folding-beside-expiry`, with [messages under an earlier holder](bugs/a-renames-later-report-outlived-its-first.md). It and `outage-longer-than-retain` also audited versions whose far copies had expired, which `verify` rightly refuses. The audit now passes over those. The test of a stalled feed took its traffic from the time of day, and at 5 of 45 times that we tried, a relay had too little to send. It now expects a full share of batches only from a relay that has that many. |
-| 9b4a4f94 | RUNS |
+| 9b4a4f94 | 37 | `region-lost-etcd`, because the trial chose a port for a delaying proxy that something else then took. A new benchmark was missing from the list of those that run in tests. The client had begun to import NumPy, through the module that knows repeated calls. |
 
 The first run shared its machine with about seven cores of other work. In the last of its trials, acknowledgements took 1.3 to 1.9 s, so every batch was sent through three nodes, and settling and reading back took 300 s.
 

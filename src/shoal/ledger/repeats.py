@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.ledger.interface import Ledger
-from shoal.records.record import stable_hash
+from shoal.records.folding import stable_hash
 
 CALLS = "calls/"
 MOST_LISTED, SHARDS, MOST_IN_A_SHARD = 64, 64, 4096
