@@ -56,6 +56,26 @@ Under load the difference is large, though each figure is one refresh. Beside 25
 - **The sender's side was the slow one.** We had expected the receiver's loop. Of 3.5 s on the way, 2.6 passed before the sender's node had written the step's last payload. The network itself took under 22 ms for 99% of payloads.
 - **A high priority makes the node's own process late with polls,** so a few live nodes are called silent in each refresh. Their mates have a low priority, and are let go again.
 
+## Old and new in turn, on one machine
+
+We timed 0e4d2885 and e375f46a in turn, three times each, in a sandbox that ran nothing else. The new one has all of that day's changes, including [the heads](heads.md), which were taken back afterwards.
+The command was `python -m benchmarks.trial rehearse DIR --nodes 24 --cores 1 --seed 70419 --every 20 --horizon 200 --backlog 200 --settle 50 --patience 25 --script steady:3,event:2,event+analysts --analysts 10`.
+
+| | Old | New |
+|---|---|---|
+| The worst lag of each run, s | 4.3, 4.8, 4.5 | 4.1, 4.0, 4.1 |
+| Steady lag, median, s | 3.3 | 3.2 |
+| Lag in the event, median, s | 3.9 | 3.9 |
+| Lag in the event beside analysts, s | 4.3, 4.8, 4.5 | 3.9, 3.9, 3.8 |
+| CPU of the whole run, s | 2,697, 2,374, 2,527 | 1,967, 2,068, 2,053 |
+| The trial's check of the counts | Passed three times | **Failed three times** |
+
+So at this size the lag gains only beside analysts, and the CPU falls by a fifth.
+
+The sandbox kept too little output to say which count failed, so we repeated the new one once, without the heads. Its first steady result had 83.5% of the messages, and the five after it had 99.98% or more.
+That result listed all 399 relays as behind, with the 80 s that it lacked as their gap. Those records had been collected into the next window, as the manual allows, and the next result had them.
+So the answer said truly what it lacked, but the backlog came a result later than the trial's 50 s of settling allow. The likely cause is that [a backlog now stands still](node-beside-a-refresh.md#a-backlog-stands-still) around each close, which we did not test by itself. We left the check as it is.
+
 ## What it costs
 
 - Each node has one more process, with about 90 lines at 400 nodes and 145 at 1,000.
